@@ -14,8 +14,9 @@ A model ran these on three cores, at a load of 50 to 350 on 32. So no time here 
 ## What was found
 
 **Seed 933014 of `--ports`** drops 40 packets as `overtaken`, with no failed node, and does so on b46f004e too. An owner held packets while older routes closed over slow links. A rack was out of the leader's reach,
-so the next routes resumed those packets in advance, out to a neighbour and back. That link crawled for 2.6 s, and the register waits only 2 s for resumed packets. It is open.
-A `Resume` that hands packets to a `Run` on its own switch would need no link.
+so the next routes resumed those packets in advance, out to a neighbour and back. That link crawled for 2.6 s, and the register waits only 2 s for resumed packets.
+The time-out ran with no evidence of a failure. It now ends the wait only once `Flush` has come behind the resumed packets, as a port's does, and a `Resume` sends that only once the owner has handed on all it will get.
+With that change alone the seed passes on b46f004e. Later commits draw it otherwise, so `tests/forwarding/test_resuming.py` has the case.
 
 **The missed packet-ins** were late, and counted. The ordinary packets that were sent beside them took up to 3.8 s, and arrived 0.44 s before the controller left at the run's end. `cpu_unread` was 23.
 The check allows 3 s from the sending. The nine of [an earlier run](faults-aimed-at-rides.md) had the same seed and last phase, and also ended with their controller. That record was not kept.

@@ -87,7 +87,7 @@ def test_a_resume_with_packets_keeps_its_place_among_empty_ones(seed):
     assert counts == [[1, 2], [3, 4]]
 
 
-def stuck_in_two_places():
+def stuck_in_two_places(turn=()):
     """Packets 0 and 1 are on d, and 2 and 3 on a. Generation 2 resumes both, and is ready."""
     first, second = Graph(1, registers=(COUNT,)), Graph(2, registers=(COUNT,))
     run = first.add("b", Run(0, 1), {2: (first.add("east", Deliver(2)),)})
@@ -106,9 +106,9 @@ def stuck_in_two_places():
         while number == 1 and ("d", "a") in scene.queues:
             scene.step("d", "a")
     deliver = second.add("east", Deliver(2))
-    late = second.add("b", Run(0, 1, is_resumed=True), {2: (deliver,)})
-    second.add("a", Resume(1, 0, 0), {0: (late,)})
-    second.add("d", Resume(1, 0, 0), {0: (second.add("c", Forward(), {0: (late,)}),)})
+    late = second.add("b", Run(0, 1, is_resumed=True), {2: (deliver,)}, turn=turn)
+    second.add("a", Resume(1, 0, 0), {0: (late,)}, turn=turn)
+    second.add("d", Resume(1, 0, 0), {0: (second.add("c", Forward(), {0: (late,)}, turn=turn),)}, turn=turn)
     run = second.add("b", Run(0, 1), {2: (deliver,)})
     second.add("west", Ingress(1, (1.0,)), {0: (second.add("a", Forward(), {0: (run,)}),)})
     scene.prepare(second.routes())
@@ -116,8 +116,8 @@ def stuck_in_two_places():
     return scene
 
 
-def resume_while_c_stalls(stall_ticks):
-    scene = stuck_in_two_places()
+def resume_while_c_stalls(stall_ticks, turn=()):
+    scene = stuck_in_two_places(turn)
     scene.paused.add("c")
     scene.commit("west", "tenant", (1, 2))
     scene.send("west", VNI, frame(0, 4))
@@ -138,6 +138,24 @@ def test_resumed_packets_that_come_in_the_wrong_order_are_run_in_the_right_one()
 
 def test_an_owner_does_not_wait_for_ever_for_resumed_packets():
     assert resume_while_c_stalls(PATIENCE_TICKS + 2) == (3, [2, 3, 4], 2)
+
+
+def test_an_owner_waits_for_resumed_packets_that_are_only_slow_however_long_they_take():
+    assert resume_while_c_stalls(5 * PATIENCE_TICKS, turn=(1,)) == (0, [0, 1, 2, 3, 4], 0)
+
+
+def test_an_owner_stops_waiting_for_slow_resumed_packets_once_their_switch_is_fenced():
+    scene = stuck_in_two_places(turn=(1,))
+    scene.paused.add("c")
+    scene.commit("west", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 4))
+    ticks(scene, 2 * PATIENCE_TICKS)
+    assert not scene.delivered
+    assert "c" in scene.nodes["b"].awaited
+    scene.nodes["b"].end_session("c")
+    scene.pump("b")
+    ticks(scene, 2)
+    assert [packet.number for _, packet in scene.delivered] == [2, 3, 4]
 
 
 def test_resumed_packets_keep_their_place_in_a_second_pass_after_the_wait_for_the_first_has_ended():

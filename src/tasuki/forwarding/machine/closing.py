@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import TO_STANDBY, Deliver, Forward, Hop, Ingress, Resume, Run
+from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Forward, Hop, Ingress, Resume, Run
 from tasuki.forwarding.machine import silences
 from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
@@ -168,7 +168,7 @@ class Closing:
             vertex.flushed_for, self.deliveries.has_news = missed, True
             self._traffic.sort_output()
             self._send_flush(vertex, vertex.live_hops())
-            self.examine(self._resuming)
+            self.examine([*self._resuming, vertex, *self.waits.behind(vertex)])
 
     def repeat_flushes(self, generation: Generation, neighbour: str) -> None:
         """Tells a neighbour that has returned what it may have missed."""
@@ -223,6 +223,8 @@ class Closing:
         self._refuse_while_stuck(vertex)
         self.waits.review_backups(vertex)
         self._review_flush(vertex)
+        if vertex.is_handed_on:
+            self.examine(self._resuming)
         self.barriers.move_on(vertex)
         is_behind_a_backlog = self._is_behind_a_backlog(vertex)
         if vertex.generation.buffered and not is_behind_a_backlog:
@@ -241,8 +243,11 @@ class Closing:
         """Sends `Flush` once nothing more is sure to come to an entry, behind what it has yet to run."""
         missed = 0
         if (end := self._resuming.get(vertex)) and not (end in self._traffic.buffer and vertex.next_hop(0)):
-            missed = 0 if end in self._traffic.buffer else end.vertex.flushed_for
-            if not (vertex.is_relocating or self._is_beside_its_rack(vertex)):
+            has_packets = end in self._traffic.buffer or (end.vertex.is_handed_on and end.vertex.held)
+            missed = 0 if has_packets else end.vertex.flushed_for
+            if not (
+                vertex.is_relocating or self._is_beside_its_rack(vertex) or _is_sure_of_more(vertex, end)
+            ):
                 missed = max(missed, vertex.generation.number if vertex.entry.turn else 0)
         elif not end and (vertex.flushes or vertex.entry.turn):
             missed = _flushed_by_all_sources(vertex)
@@ -396,6 +401,12 @@ class Closing:
             generation.outbound[hop.node] -= 1
         generation.open_vertices -= 1
         self.changed |= not generation.open_vertices
+
+
+def _is_sure_of_more(resume: Vertex, end: NoRoute) -> bool:
+    """Whether a `Resume` has yet to get packets that an owner hands on, perhaps with no failure."""
+    is_handed_on = end.group == UNRUN and end.vertex.is_handed_on
+    return is_handed_on and bool(end.vertex.held or end.vertex.has_input) and bool(resume.next_hop(0))
 
 
 def _flushed_by_all_sources(vertex: Vertex) -> int:

@@ -12,8 +12,9 @@ hands them on, to be sorted with the others.
 **A backup that refuses has earlier packets.** With a register ahead, its source waits for it although a
 better hop has returned, since what has failed together usually returns together.
 
-No wait needs a clock while nothing fails. After a failure a wait might never end, so it has a time-out. The
-time-out decides only how many packets are lost: `marks.py` keeps late packets from registers.
+No wait needs a clock while nothing fails. After a failure a wait might never end, so it has a time-out. That
+ends a wait only once each live source has sent `Flush`, behind the packets that are sure to come. So a slow
+link costs no packet. The time-out decides only how many are lost: `marks.py` keeps late ones from registers.
 """
 
 from typing import cast
@@ -108,7 +109,8 @@ class Waits:
         return self._ticks_left.get(vertex) != 0
 
     def _is_gathering(self, resumed: Vertex) -> bool:
-        return resumed.has_input and self._is_patient(resumed)
+        is_sure_of_more = bool(resumed.entry.turn) and not resumed.flushed_for
+        return resumed.has_input and (is_sure_of_more or self._is_patient(resumed))
 
     def _delays_packets(self, vertex: Vertex) -> bool:
         # A resumed `Run` keeps its patience while it lacks its cells, or an earlier step still waits.
