@@ -107,6 +107,9 @@ With all three messages out, 100 seeds of those five worlds passed. So did 100 w
 ## What went wrong
 
 - A leaf granted a lease in the very turn in which it lost its last uplink, since it judged by its last refusal. An entry is now judged afresh for each probe. `Refuse` had hidden that.
+- An answer could only lengthen a lease. One stall of 5 s brings 25 late answers, so the lease then ran for 4 s more on a way that was known to be fast, and a cut cost 2 s of packets. An independent test found that. The newest answer now sets the end.
+- When a rack fenced its first hop, the packets of that link's outbox had no lease, and were buffered in Python. The lane's rule still led to the backup, so the datapath took the next grant and sent later packets first.
+  The simulator could not show it, since there the machine takes every grant. `benchmarks.promises` did, as 240 packets that were overtaken. A group that begins to buffer now gets a new rule.
 - The expected failure for overtaken packets began to pass, only because its lane was idle. With a lease taken first, it fails as before. Tests that need a loss must call `take_a_lease`.
 
 ## What is open

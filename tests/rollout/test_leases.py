@@ -31,9 +31,9 @@ def send(cluster: Scenario, seconds: float, per_tick: int = 1) -> list[Packet]:
     return sent
 
 
-def starve(cluster: Scenario, one_turn_in: int) -> None:
+def starve(cluster: Scenario, one_turn_in: int, *, first: int = 0) -> None:
     """The switches get few turns. They answer their links' probes, so nothing has failed."""
-    turn, turns, racks = cluster.wiring.turn, count(), set(cluster.fabric.endpoints)
+    turn, turns, racks = cluster.wiring.turn, count(first), set(cluster.fabric.endpoints)
 
     def starved_turn(now_s: float, *, tick: bool) -> None:
         turn(now_s, tick=tick, only=racks if next(turns) % one_turn_in else None)
@@ -80,6 +80,18 @@ def lost_in_a_missed_flip(cluster: Scenario, *, after_s: float) -> list[float]:
 
 def test_a_busy_lane_loses_only_what_its_lease_covers():
     send(cluster := half_cut_off(), 2)
+    assert max(lost_in_a_missed_flip(cluster, after_s=0)) <= LEASE_S
+
+
+@pytest.mark.parametrize("stall_s", [2, 6])
+def test_a_stall_leaves_no_long_lease_behind(stall_s):
+    send(cluster := half_cut_off(), 2)
+    turn = cluster.wiring.turn
+    starve(cluster, 10**6, first=1)
+    with cluster.stalled():
+        send(cluster, stall_s)
+        cluster.wiring.turn = turn
+        send(cluster, 0.6)
     assert max(lost_in_a_missed_flip(cluster, after_s=0)) <= LEASE_S
 
 

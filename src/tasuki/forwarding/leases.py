@@ -6,8 +6,8 @@ The way was whole at some moment after that probe left. So a failure catches no 
 version can take them.
 
 **A slow way keeps its lease.** Probes do not await each other, and a lease lasts two round trips if that is
-longer. Only the shorter of the last two round trips counts, since one late answer may have been held up by a
-pause, and then says nothing of the present.
+longer. The newest answer sets its end, by the shorter of the last two round trips. Late answers may only have
+waited out a pause, and then say nothing of the present.
 
 **Only a port with packets is probed.** So the first packet after a rest or a flip waits for one round trip.
 
@@ -82,7 +82,7 @@ class PortLeases:
         if self._weights[group, sent_s] >= WHOLE_PROBE:
             earlier_s = self.renewals[group * _LANE_WORDS + _ROUND_TRIP]
             round_trip_s = min(self._note_answer(group, sent_s), earlier_s)
-            self.ends[group] = max(self.ends[group], sent_s + max(LEASE_S, 2 * round_trip_s))
+            self.ends[group] = sent_s + max(LEASE_S, 2 * round_trip_s)
             self.denied.discard(group)
 
     def deny(self, group: int, sent_s: float) -> None:

@@ -56,6 +56,34 @@ async def test_a_busy_lane_stops_within_a_lease_and_goes_on_in_order(start_rig):
     assert [packet.number for packet in await rig.all_delivered()] == list(range(rig.sent))
 
 
+async def test_packets_from_a_dead_links_outbox_go_ahead_of_those_that_wait_for_a_lease(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    await rig.traffic(1)
+    await rig.all_delivered()
+    with rig.nodes["west"].exclusive():
+        link = rig.nodes["west"]._links.by_neighbour["a"]
+        link._datapath.stop_sending(link.number)  # As if it were silent.
+    await rig.traffic(8)
+    await asyncio.sleep(LEASE_S)
+    assert await stays_at_the_rack(rig)
+    rig.kill("a")
+    assert [packet.number for packet in await rig.all_delivered()] == list(range(rig.sent))
+
+
+async def test_a_stall_leaves_no_long_lease_behind(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
+    with rig.stopped("b"):
+        await rig.traffic(1)
+        await asyncio.sleep(3 * LEASE_S)
+    await rig.all_delivered()
+    await asyncio.sleep(LEASE_S / 2)
+    with rig.stopped("b"):
+        await asyncio.sleep(LEASE_S)
+        assert await stays_at_the_rack(rig)
+
+
 async def test_a_lane_needs_every_steered_shard(start_rig):
     rig = await start_rig()
     await rig.flip(steered(1, deliver_to=rig.deliver_to))

@@ -165,7 +165,7 @@ static bool take_grant(Datapath *self, Head head) {
     LaneProbes *lane = &((Renewals *)rule->renewals.buf)->lanes[head.group];
     if (head.sent_s > lane->answered_s && head.sent_s <= lane->probed_s) {
         double *end_s = (double *)rule->lease_ends.buf + head.group, round_trip_s = self->now - head.sent_s;
-        *end_s = fmax(*end_s, head.sent_s + fmax(LEASE_S, 2 * fmin(round_trip_s, lane->round_trip_s)));
+        *end_s = head.sent_s + fmax(LEASE_S, 2 * fmin(round_trip_s, lane->round_trip_s));
         lane->answered_s = head.sent_s, lane->round_trip_s = round_trip_s;
     }
     return true;

@@ -35,7 +35,7 @@ class Groups:
         self._sort_output, self._on_outgrown = sort_output, on_outgrown
 
     def send(self, place: NoRoute, pieces: list[Batch]) -> None:
-        """Sends packets on, unless the group has no hop, or has buffered earlier ones.
+        """Sends packets on, unless the group has no hop or no lease, or has buffered earlier ones.
 
         Relocated packets that are stale await no rack, or drains in turn could keep them ahead of sweeps.
         """
@@ -43,10 +43,13 @@ class Groups:
         if vertex.may_send(group) and place not in self._buffer:
             self._send_on(place, pieces)
             return
+        is_first = place not in self._buffer
         is_stale = vertex.waited_s >= STALE_AFTER_S and vertex.lacks_an_invited_endpoint(group)
         for piece in pieces:
             if is_stale or vertex.drops(group) or not self._buffer.put(place, piece):
                 self._books.count_out(vertex.tag, "no_path", piece.packets)
+        if is_first and vertex.leases and vertex.is_open:
+            self._rules.open(vertex)  # The loop would send later packets as soon as it had a lease.
 
     def send_buffered(self, place: NoRoute) -> None:
         """Sends one turn's worth of buffered packets along their group, which has a live hop again."""

@@ -82,7 +82,6 @@ class Ports:
             if entrance.vni is not None and self.awaiting_a_lease(entrance):
                 self._loop.give_up_held(entrance.vni)
                 self._sort_output()
-                self._rules.open(entrance)
 
     # Backlogs
 
