@@ -235,6 +235,7 @@ One that is *superseded in part* says at its top by what.
 - [Kestrel under its real load](runs/line-rate.md)
 - [Three million packets a second](runs/three-million-packets.md)
 - [Where the time goes at three million packets a second](runs/where-the-time-goes-at-three-million.md)
+- [Where the time goes among 600 tenants](runs/where-the-time-goes-among-600-tenants.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
 - [Tightening the checks that `waiting` had loosened](runs/tightening-the-checks-of-waiting.md)

@@ -25,6 +25,17 @@ The placer knew only which switches must wait for each other.
 That is with a free leader. With its time doubled the last row had 2.1 generations again, and a p99 of 17 s: a slow leader keeps more deployments disturbed, until no switch is left that is not.
 So the gain holds below the thread's limit, and the limit is sharp.
 
+**[Edits in place](edits-in-place.md) undid that**, since they began whenever few switches were idle. `crowd` has none idle, but half of its SRAM is free, and an edit that must stay on its own hosts cannot choose
+undisturbed ones. So they now begin only once 60% of some resource is taken as well. That lies between `crowd`'s 50% and the 80% of the full workloads. Nothing between was measured.
+
+| | generations for an edit, free leader | with the leader's own time | p50; p99 then, s |
+|---|---|---|---|
+| in place whenever few switches are idle | 2.9 to 3.3 | 2.5 and 2.7 | 1.58; 3.76, and 1.97; 7.29 |
+| the same, with disturbed switches eight times as dear | 1.4 | | |
+| **in place only if room is short too** (`Site.is_short_of_room`) | 1.3 | 1.2 | 1.43; 1.85 |
+
+The second row lost because it would also push edits off their own hosts on a fabric that is really full.
+
 ## What the thread no longer does
 
 The shares are of the thread before the change, on the real `crowd` unless they say otherwise. The gains were not timed one by one.
@@ -44,10 +55,12 @@ The shares are of the thread before the change, on the real `crowd` unless they 
 | A generation's routes were encoded again at each stage and each step of a ride. | 2% | The worker's encoding is stored as it is. |
 | A client that waits for a version went through FastAPI once a second. | 4% in a stream | The short cut of other polls. |
 
-On 32 EPYC cores, `crowd`'s first deployments took 45.3 s before these changes, and 35.3 and 38.9 s after. The thread spent 76 ms on each, and now 57 and 63.
+On 32 EPYC cores, `crowd`'s first deployments took 45.3 s before these changes, and 35.3 and 38.9 s after. The thread spent 76 ms on each, and now 57 and 63. [Where the rest goes](../runs/where-the-time-goes-among-600-tenants.md).
 
 ## Wrong guesses
 
 - **That faster cores would close the gap.** The EPYC's thread was hardly faster than the busy Xeon's.
 - **That there was a hot spot.** After these changes no function has more than 4% of the samples. Building dataclasses has the most.
 - **That five cores could show `crowd`'s latency.** Its idle nodes, controllers and store took four of them.
+- **That seeking a drain's riders less often would shorten it.** That search is a tenth of the thread. The model's drain of the whole `crowd` took 35 s with it and 38 s without, which is within the noise, so it was dropped.
+  Both runs had a leader that had just started from saved state, and made about 200 generations after their rides. A leader that had made the deployments itself took 10 s and made two. The cause is not known.

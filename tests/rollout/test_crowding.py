@@ -88,6 +88,17 @@ def test_an_edit_replaces_its_copies_in_place_and_the_spare_after_the_flip():
     world.expect_nothing_lost()
 
 
+def test_an_edit_loads_both_copies_before_the_flip_if_no_switch_is_idle_but_most_room_is_free():
+    world = packed_in_pairs([3] * 17)
+    own_hosts = world.leader.state.target(world.deployment("a")).switches
+    assert world.submit("a", "y", blocks=3, pps=1) is None
+    [copies] = world.leader.state.target(world.deployment("a")).placement.copies
+    assert {copy.switch for copy in copies} != own_hosts
+    assert not any(copy.late for copy in copies)
+    world.until(lambda: world.deployment("a").live_version == 2)
+    world.expect_nothing_lost()
+
+
 def packed_in_pairs(blocks: list[int]) -> Scenario:
     """Each of 17 deployments has two switches to itself, and no switch is idle."""
     world = Scenario(small_clos(pods=5))

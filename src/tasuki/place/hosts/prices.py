@@ -55,7 +55,7 @@ class Prices:
     `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it,
     `spare_rent`, and `shared_risk` for a machine, and again for a domain, that it shares with another copy.
 
-    On a crowded fabric a placement `is_for_one_wave`. Each segment's first copy goes where an outage can
+    Where room is short a placement `is_for_one_wave`. Each segment's first copy goes where an outage can
     begin now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers the hosts that
     its retiring segments leave, since any other room is what the neighbours there would grow into.
     """
@@ -86,7 +86,7 @@ class Prices:
             wave = min(_LONGEST_WAIT, hops_per_s * shortest_s)
             self.second_wave, busy = max(self.second_wave, wave), busy and max(busy, wave / 2)
         self.is_for_one_wave = bool(
-            site.serving and site.is_crowded and not loosely and site.chain.service.min_copies == 1
+            site.serving and site.is_short_of_room and not loosely and site.chain.service.min_copies == 1
         )
         self.waits, self._eviction = np.zeros(len(network.switches)), _EVICTION
         if self.is_for_one_wave:

@@ -33,6 +33,7 @@ Totals = NDArray[np.float64]
 
 Use = tuple[StageUse, ...]
 
+_MUCH_TAKEN = 0.6
 _MANY_PINNED = 1 / 3
 _MOST_TABLES_PACKED_EXACTLY = 32
 _MOST_FAILED_RELAYOUTS = 8
@@ -179,6 +180,12 @@ class Site:
         return self.others.is_filling_up or idle_share_is_low(
             int(self.empty.sum()), self.network.census.switches
         )
+
+    @cached_property
+    def is_short_of_room(self) -> bool:
+        """Whether it is crowded, and not just by many small copies that leave most of their switches free."""
+        is_much_taken = self.free.sum(axis=0) < (1 - _MUCH_TAKEN) * self.capacity.sum(axis=0)
+        return self.is_crowded and bool(is_much_taken.any())
 
     @property
     def packs_level(self) -> bool:
