@@ -22,7 +22,7 @@ from tests.rollout.test_custody import counting_cluster
 
 async def listed(cells_by_array):
     counts = arrays.Counts(cells_by_array, {}, ("leaf",), (), ("leaf",))
-    return [chunk async for chunk in arrays._as_json(counts, 3)]
+    return [chunk async for chunk in arrays._as_json(counts, 3, {})]
 
 
 async def test_counters_are_listed_a_few_cells_at_a_time():
