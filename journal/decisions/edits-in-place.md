@@ -25,11 +25,57 @@ Each row adds to the one above. The times are for edits of tables: median, p90 a
 **In place is harmful by itself.** On 40 switches it used up the idle ones, and each segment that then grew was cut into seven or more pieces. The two changes belong together.
 [An earlier entry](carving-to-the-scraps.md) had rejected new layouts, since they gain only one to four points of SRAM when a fabric is filled. That was the wrong measure: what matters is whether *this* switch takes *this* edit.
 
+Three later changes, each against the state before it:
+
+| change | gain |
+|---|---|
+| Background compaction carves nothing, and waits for a lull. | On `full-small`, 5 carvings for 33, and 10.9 hops for 11.7. Its pieces had taken the room that edits grow into. |
+| An idle switch beyond the 8% that are kept goes before the edit's own hosts. | At 50% and 65%, a median of 1.55 and 1.63 s for 1.75 and 1.83 s, and 65 and 88 generations for 112 and 154. At 80% nothing. |
+| If hosts chosen along the route leave a segment no room, all are packed largest first. | On `full-small`, worst bytes 5 for 9, and 8.0 hops for 13.6. Two edits that fitted their own hosts had been split again into about 30 pieces. |
+
+Runs on `full-small` differ much: one early choice decides whether a switch stays idle.
+
+## Against fullness
+
+`full-shared --sram-percent P --seed 31`, 60 edits 2 s apart on average, with all the changes. About 30 are of tables, so the worst stands in for the p99.
+
+| P; with repeated tables | first versions | edits of tables: median, p90, worst | generations an edit | worst bytes | hops | a drain of 20 |
+|---|---|---|---|---|---|---|
+| 50; 54% | 5.4 s | 1.59, 1.8, 1.9 s | 1.1 | 7 | 9.7 | 3.5 s |
+| 65; 70% | 7.4 s | 1.62, 2.0, 2.4 s | 1.4 | 7 | 10.4 | 1.9 s |
+| 80; 86% | 9.1 s | 1.86, 2.3, 2.4 s | 2.3 | 9 | 10.9 | 2.2 s |
+| 86; 93% | 10.5 s | 1.92, 2.6, 3.3 s | 3.0 | 8 | 11.2 | 1.3 s |
+
+No version carried more than its witness. Before, the first versions at 86% took 24.5 s, and the worst carried 20 bytes. At 80% the worst carried 8.
+
+## On a real cluster
+
+`full-shared --seed 47`, `benchmarks.main_job --edits 28 --gap 2 --drain random`, on 32 quiet cores with etcd. The two commits ran in turn, three times each. Of the three later changes, only the first was in.
+No packet was lost in the five runs that gave an account. The planned stop after the blocked drain was cut short.
+
+| | before | after |
+|---|---|---|
+| 131 first versions | 19.9, 17.2, 15.7 s | 16.8, 16.5, 17.5 s |
+| 15 edits of tables: median | 1.76, 1.94, 1.73 s | 1.79, 1.83, 2.01 s |
+| the slowest | 2.85, 4.52, 4.20 s | 2.75, 2.45, 2.83 s |
+| generations for each edit | 2.4, 2.9, 2.3 | 4.4, 3.5, 4.1 |
+| worst bytes: at first; at the end | 7, 7, 7; 7, 7, 7 | 7, 7, 9; 7, 7, 7 |
+| a drain of 20 | 19.4 s, 11.9 s, `blocked` after 40 s | 4.2, 2.1, 2.4 s |
+
+**The median did not gain, and misses its target of 1.6 s.** An edit in place costs its own deployment a detour before the outage, of about 0.15 s, and a generation for its late copy.
+
+## Not built
+
+- **Riding out the outage of an evicted host.** It would save that detour. But a rider's switch must come back with its segment, and nodes know no other case.
+- **Fewer generations on 40 switches.** `full-small` takes about 7 an edit in simulation, as before. Six in ten are bystanders' detours and returns, mostly for a wave that takes two of a flow's ways.
+- **A table that shrinks with no reprogramming.** A segment's id is the digest of its program, and a switch counts as loaded by id. If the smaller program kept the id, an undo could meet a switch that has
+  loaded it since. If it kept the larger program, the room would not come back. It needs ids that say which programs stand in for which, in the compiler and in the nodes' configs.
+
 ## The decisions
 
 | question | chosen | what lost, and why |
 |---|---|---|
-| Where does an edit go? | To the hosts that it leaves, unless they cannot begin an outage now. | Any scrap that fits. A scrap is the room that its switch's residents would grow into, and in a burst tenants took each other's. |
+| Where does an edit go? | To a spare idle switch, or else to the hosts that it leaves, unless they cannot begin an outage now. | Any scrap that fits. A scrap is the room that its switch's residents would grow into, and in a burst tenants took each other's. |
 | What does it cost? | A changed segment has one copy for two outages. With `min_copies` above 1 the old prices stay. | |
 | When are layouts stored? | In a commit of their own, just before the placement goes to the gate. | Inside the new release's commit. A candidate, its rehearsal and every outlook would then have to carry other tenants' releases. A stored layout is only the plan for the next load, so a commit that is not followed up costs nothing. |
 | What must the new layouts hold? | The residents beside the newcomer, **and** beside the copy that it evicts. | Only the first. A pause, an undo or a refusal makes the evicted copy wanted again, and a restart would then load too much. `tests/simulator/full.py` checks every switch's next pipeline at every commit. |
@@ -41,7 +87,8 @@ Each row adds to the one above. The times are for edits of tables: median, p90 a
 | `full-packed`, edits of tables that took 1, 2, 3 and more outages | |
 |---|---|
 | one in about 50 s | 26, 1, 0, 0 |
-| 45 edits at once, with the changes above | 17, 6, 3, 2 |
+| 45 edits at once, before | 9, 11, 0, 1, and seven got 503 |
+| with the first two changes above | 17, 6, 3, 2 |
 | and with those below | 26, 2, 0, 0 |
 
 - The placer counts only those serving copies that are loaded. After an edit in place, it evicted the one real copy, and the rehearsal turned it back.
