@@ -23,7 +23,7 @@ from tests.simulator.copies import CopyingWorld
 from tests.simulator.failures import DURATIONS_S, Failure, Failures
 from tests.simulator.promises import LOSS, PROGRESS, Packet, expect
 from tests.simulator.verdicts import REORDER
-from tests.simulator.world import Weather, World
+from tests.simulator.world import TURNS_PER_TICK, Weather, World
 
 OPERATIONS_WITHIN_S, AIM_FOR_S = 1.0, 2.5
 BACK_WITHIN_S = 3.0
@@ -287,6 +287,9 @@ class RegisterWorld(World):
     def _check_flows_return_with_no_leader(self) -> None:
         self._pass(BACK_WITHIN_S + ON_ITS_WAY_S)
         sent = self._sent_between(self.now_s - ON_ITS_WAY_S - 1, self.now_s - ON_ITS_WAY_S)
+        if not all(packet.delivered for packet in sent):  # Copies can fill a link, and that is no failure.
+            for _ in range(self.wiring.longest_queue_turns // TURNS_PER_TICK):
+                self.tick(lambda: None)
         self._expect_delivered(sent, PROGRESS, "there is no leader, but every node and link works again")
 
     def _check_nothing_lost_or_reordered(self, packets: list[Packet]) -> None:

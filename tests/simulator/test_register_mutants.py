@@ -11,7 +11,11 @@ from tasuki.forwarding.messages import Broken, Writes
 from tasuki.forwarding.terms import Conclusion, ReplicaSet, Vote
 from tasuki.rollout.counts import accounts
 from tasuki.rollout.routing import custody
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_lone_holders import counting_on, holders, three_hosts
+from tests.rollout.test_order import on_spines, send
+from tests.rollout.test_partitions import RACKS, first_switch, idle
 from tests.simulator.promises import BrokenPromiseError
 from tests.simulator.registers import RegisterWorld
 from tests.simulator.verdicts import FORK, REORDER, UNDONE
@@ -94,10 +98,7 @@ MUTANTS = {
     takes_silence_for_death: {FORK, UNDONE},
     reports_no_loss: {UNDONE},
     has_no_marks: {REORDER},
-    leaves_the_marks_behind: {REORDER},
 }
-TRIED_FIRST = {leaves_the_marks_behind: 271}
-"""So few seeds catch these that a search takes minutes."""
 
 
 def broken_promise(seed: int) -> str | None:
@@ -116,7 +117,7 @@ def test_a_broken_rule_is_caught_on_a_seed_that_passes_otherwise(mutate, monkeyp
             promise = broken_promise(seed)
         return promise in MUTANTS[mutate] and not broken_promise(seed)
 
-    assert any(map(is_caught, sorted(range(300), key=lambda seed: seed != TRIED_FIRST.get(mutate))))
+    assert any(map(is_caught, range(300)))
 
 
 def pause_each_holder_in_turn() -> None:
@@ -137,3 +138,32 @@ def test_a_second_vote_in_one_round_is_caught_in_a_history_that_passes_otherwise
     with pytest.raises(BrokenPromiseError) as caught:
         pause_each_holder_in_turn()
     assert caught.value.promise in {FORK, UNDONE}
+
+
+def strand_packets_until_the_standby_runs() -> None:
+    """They wait on a leaf while later ones of their flow pass the owner, which then dies. Few seeds do."""
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    on_spines(cluster, "X")
+    cluster.settle()
+    owner, _ = holders(cluster)
+    with cluster.stalled():
+        send(cluster, 1)
+        leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
+        cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
+        send(cluster, 0.4)
+        cut_links(cluster, leaf, RACKS[:1])
+        send(cluster, 3)
+        idle(cluster, 1)
+        cluster.fail_node(owner, "kill", 1000)
+        idle(cluster, 2)
+        cluster.wiring.cut.clear()
+        idle(cluster, 3)
+        cluster.promises.check_histories(cluster.stored)
+
+
+def test_marks_that_stay_behind_are_caught_in_a_history_that_passes_otherwise(monkeypatch):
+    strand_packets_until_the_standby_runs()
+    leaves_the_marks_behind(monkeypatch)
+    with pytest.raises(BrokenPromiseError) as caught:
+        strand_packets_until_the_standby_runs()
+    assert caught.value.promise == REORDER

@@ -33,6 +33,19 @@ class TimedWiring(Wiring):
         waiting = ((each, other) for each in self.processes.values() for other in each.machine.waiting)
         return super().has_queues or any(self._credit_of(each.name, other) <= 0 for each, other in waiting)
 
+    @property
+    def longest_queue_turns(self) -> int:
+        """How long the fullest link will take to send what waits for it now."""
+        return max(
+            (
+                each.machine._traffic.links.outboxes.packet_bytes(each.machine.link_numbers[other])
+                // self._rates.get(frozenset((each.name, other)), 1 << 62)
+                for each in self.processes.values()
+                for other in each.machine.waiting
+            ),
+            default=0,
+        )
+
     def is_awake(self, process: Process) -> bool:
         return super().is_awake(process) and process not in self._paused_since_s
 
