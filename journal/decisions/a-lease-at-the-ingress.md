@@ -110,11 +110,13 @@ With all three messages out, 100 seeds of those five worlds passed. So did 100 w
 - An answer could only lengthen a lease. One stall of 5 s brings 25 late answers, so the lease then ran for 4 s more on a way that was known to be fast, and a cut cost 2 s of packets. An independent test found that. The newest answer now sets the end.
 - When a rack fenced its first hop, the packets of that link's outbox had no lease, and were buffered in Python. The lane's rule still led to the backup, so the datapath took the next grant and sent later packets first.
   The simulator could not show it, since there the machine takes every grant. `benchmarks.promises` did, as 240 packets that were overtaken. A group that begins to buffer now gets a new rule.
+- A rack that an upgrade restarts waited up to 1 s for its leases, and then lost what it still held (`--ports`, seed 7940014). It now does without them.
 - The expected failure for overtaken packets began to pass, only because its lane was idle. With a lease taken first, it fails as before. Tests that need a loss must call `take_a_lease`.
 
 ## What is open
 
 - A probe divides at each set of steered shards, so three sets of four make 64 parts. Join the parts at the switches if that occurs.
+- **A returning machine still loses what it runs in its first 0.1 s.** To hand those packets on, the leader would have to resume from routes that it has closed and counted as lost, and only where the version is the same and has no register. That was not built.
 - One silent shard stops its whole lane until it is fenced. At first the lane stopped for as long as any shard had no hop, which with no leader cost packets that had a path.
 
 ## On real nodes
@@ -141,6 +143,11 @@ Probes cannot go through Python, where a message blocks its link and costs a tur
 Only the second run without is a fair baseline: the first fell behind as it started, and the third had 92 s of its cores stolen. Against that one, **the lease costs 1.3 cores**, of which 0.7 are the switches'. The loss in the first run is no gain of the lease's.
 The plan was to count ended leases before enforcing them. The enforced run answers the same question, so that step was left out.
 
+The first packet of an idle lane took 0.54 ms with leases and 0.53 ms without: medians of nine, on real nodes in one process, with two hops to the segment.
+
+Of about 650 fresh seeds, mostly of `--paths`, `--lasting`, `--stops` and `--rides`, four failed. Only the one of `--ports` above was the lease's.
+In `--paths` 7930019 and 7920043, on 2ddd742c, only the leader reaches a register's standby while its arbiter is dead or cut off. In `--order` 7940039, two packets come out of a link that has healed. Both cases are known issues.
+
 ### A flip waits for a round trip
 
 The simulator's first form gave a new generation a lease, dated from its installation, and probed it while it was dormant. That was dropped.
@@ -163,4 +170,6 @@ None of these was a fault of the lease. Probes change the simulator's draws, and
 | `test_fabric_changes.py`, a blocked change | The simulated operator undoes such a change with a chance of 2% in each tick. | It does not, in that test. |
 | `test_stored_stops.py` | A packet was sent in the tick in which the stop ended, and counted after the test's first reading. | It reads a second later. |
 | `test_stops.py`, a restore with no leader | The known issue shows only if the packet is slower than the restore. | It tries eight timings. |
+| `simulator/test_histories.py`, seed 474 | Copies filled a link, whose queue after a cut took 1.9 s. The check gave each packet 1.5 s. | If a packet is missing, it waits for as long as the longest link's queue then takes, and no longer. |
+| `simulator/test_register_mutants.py`, marks left behind | One seed in 300 had caught it, and now none did. | A written scenario catches it. |
 | `test_healing.py`, every copy is silent | Nothing is lost any more. | It asserts that, and expects the wait to fail. |

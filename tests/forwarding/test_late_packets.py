@@ -6,7 +6,8 @@ from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purp
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS, PATIENCE_TICKS
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import resume_along, ticks, without_backups
-from tests.support.graphs import COUNT, VNI, Graph
+from tests.forwarding.test_overtaking import run_without
+from tests.support.graphs import COUNT, VNI, Graph, stateless
 from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import frame
 
@@ -181,6 +182,21 @@ def test_packets_that_are_resumed_from_ahead_of_a_barrier_are_counted_as_late_un
     is_in_order = arrivals(scene) == [0, 1, 2, 3]
     assert scene.counts("tenant") == {"entered": 4, "delivered": 4} | ({} if is_in_order else {"late": 2})
     expect_once_mended(is_in_order)
+
+
+@known_issue("The switch passes the packet on before it learns that the session has ended.")
+def test_a_packet_that_comes_out_of_a_healed_link_ahead_of_its_end_is_lost_or_counted_as_late():
+    scene = Scene(stateless(1))
+    send(scene)
+    run_without(scene, ("a", "b"))
+    scene.nodes["a"].end_session("b")
+    send(scene)
+    run_without(scene, ("a", "b"))
+    scene.run()
+    scene.cut("a", "b")
+    ticks(scene, 2)
+    assert arrivals(scene)[0] == 1
+    expect_once_mended(arrivals(scene) == [1] or scene.counts("tenant").get("late") == 1)
 
 
 def test_resumed_packets_are_late_if_a_barrier_comes_to_their_entry_after_they_have_left():

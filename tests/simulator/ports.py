@@ -43,6 +43,7 @@ class HostPromises(Promises):
 
 def say_goodbye(wiring: Wiring, rack: Process) -> None:
     """Does what `Node.leave` does: each link's last packets cross it, and the rack delivers all it holds."""
+    rack.machine.send_backlogs()
     wiring.act(rack)
     for name, session in rack.sessions.items():
         session.queues[name].extend(rack.machine.take(name, math.inf))

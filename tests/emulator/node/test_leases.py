@@ -136,9 +136,7 @@ async def test_a_rack_that_leaves_first_sends_what_waits_for_a_lease(start_rig):
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
     with rig.stopped("b"):
         assert await stays_at_the_rack(rig)
-        leaving = asyncio.create_task(rig.nodes["west"].leave())
-        await asyncio.sleep(0.05)
-    await leaving
+        await rig.nodes["west"].leave()
     assert len(await rig.all_delivered()) == 1
 
 

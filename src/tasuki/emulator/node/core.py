@@ -204,7 +204,7 @@ class Node:
         deadline_s = time.monotonic() + _LONGEST_FLUSH_S
         while not self.has_left:
             with self.exclusive():
-                has_sent_all = not (self._machine.waiting or self._machine.awaits_a_lease)
+                has_sent_all = not (self._machine.waiting or self._machine.needs_turn)
                 if has_sent_all or time.monotonic() > deadline_s:
                     deadline_s = 0
                     self.has_left = self._links.say_goodbye() and self._machine.deliver_all()

@@ -188,8 +188,8 @@ class NodeMachine(Reception):
             self._closing.account()
 
     def send_backlogs(self) -> None:
-        """Sends on what windows keep at an endpoint that is about to end, however slow its ways are."""
-        self._traffic.ports.buffer_unleased(lambda _: True)
+        """Sends on what leases and windows keep at an endpoint that is about to end, and would lose it."""
+        self._renewals.waive()
 
     def deliver_all(self) -> bool:
         """Delivers all that an endpoint holds, after its last packet.
@@ -272,11 +272,6 @@ class NodeMachine(Reception):
     @property
     def has_unexported_packets(self) -> bool:
         return any(gate.unstamped for gate in self._traffic.busy_gates)
-
-    @property
-    def awaits_a_lease(self) -> bool:
-        """Whether it has packets that will leave as soon as a probe is back."""
-        return self._renewals.awaits_an_answer
 
     @property
     def needs_turn(self) -> bool:

@@ -37,15 +37,6 @@ class Renewals:
     def needs_tick(self) -> bool:
         return any(leases.is_busy or leases.denied for _, leases in self._left_to_the_machine())
 
-    @property
-    def awaits_an_answer(self) -> bool:
-        """Whether packets wait only for a probe to come back."""
-        ports = self._traffic.ports
-        return any(ports.awaiting_a_lease(entrance) for entrance in self._ports) or any(
-            place.vertex in self._ports and place.vertex.has_a_hop(place.group)
-            for place in self._traffic.buffer.places()
-        )
-
     def add(self, generation: Generation) -> None:
         for vertex in generation.vertices:
             if self._clock and isinstance(action := vertex.entry.action, Ingress):
@@ -55,6 +46,16 @@ class Renewals:
     def remove(self, generation: Generation) -> None:
         for vertex in generation.vertices:
             self._ports.pop(vertex, None)
+
+    def waive(self) -> None:
+        """Does without leases from now on, and sends on the packets that wait for one."""
+        entrances, self._ports, self._clock = list(self._ports), {}, None
+        for entrance in entrances:
+            entrance.leases = None
+            if entrance.is_open:
+                self._traffic.open(entrance)
+        self._traffic.sort_output()
+        self._examine(entrances)
 
     def renew(self) -> None:
         """Sends the probes that are due."""
