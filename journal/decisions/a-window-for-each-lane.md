@@ -45,6 +45,11 @@ The rack's backlog is judged by the same `Trend` as every other queue, so the pr
 The second and third rows are not a clean pair, since shorter routes were rolled out during the first of them and not the second. An overloaded fabric delivers more than its calm capacity,
 because its batches are larger. In the first 3 s it delivers only 0.55 M, while the half second of surplus that came before the first late answer is worked off.
 
+Two more runs on those cores, once each:
+
+- **A stall.** At 0.6 M, other programs took nine tenths of the cores for 2 s. Nothing was lost, and the delay was back at 65 ms after 6 s.
+- **Edits and a drain in an overload.** At 1.6 M, with three edits and a drain of 16 switches, 0.78 to 1.17 M were delivered, the drain took 7.9 s, and every packet was right or counted.
+
 ## What went wrong
 
 - **A flip poured the backlog into the fabric.** A new generation took its port's backlog 2 MB at a time. Between two turns its rule diverted new packets, the loop gave up its hold, and Python sent those packets with no window.

@@ -104,3 +104,6 @@ Of the 15 lanes that run an average lookup, only 7 have different keys. Batches 
 
 The cache shows what the limit is. Each of 250 lookups waits for the one before, and then for memory, since a segment's tables do not fit the second cache. A cached key costs a line of memory
 just as a bucket does. To go much further, more packets must be under way at once, or the hot rows must be packed into fewer lines.
+
+In a whole cluster the tables are colder still. `medium` with `--flows 200000 --fill 1000` took 9 µs a packet in all at 450,000 a second, on five cores of a busy machine, and 2.7 of them were lookups in indexes.
+That would be 27 cores at 3 Mpps. The costliest lines of the search were the loads of filters, buckets and rows.
