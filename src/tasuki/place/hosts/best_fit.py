@@ -19,7 +19,7 @@ def largest_first(chain: Chain) -> list[int]:
 
 
 def take_best_fits(site: Site, room: Room, segment: ChainSegment, usable: Mask, count: int) -> list[Copy]:
-    """Books up to `count` new copies, each on the fullest switch. Only the first must be ready for the flip."""
+    """Books up to `count` new copies, each on the fullest switch. All but the first may be late."""
     fullness = np.where(usable, room.fullness(segment, evicting=True), np.inf)
     roomiest = np.argsort(fullness, kind="stable")[: min(_MOST_PACKINGS, (fullness <= 1).sum())]
     copies: list[Copy] = []
