@@ -86,5 +86,4 @@ With faults, a lost packet also makes its flow's count slip, so those runs canno
 
 - A drop in a switch's queue is counted only when its generation closes. Markers could carry each link's counts.
 - Multicast and clones, by BMv2's replication engine. Five of the 16 real programs are refused for multicast alone.
-- `tasuki fabric import` does not read addresses and ports from a lab's file.
 - Links that pad short frames. The header has no byte left for the padding's length.

@@ -107,6 +107,10 @@ def import_topology(
     mbps: Mbps = LINK_MBPS,
     stages: Stages = 12,
     reprogram_ms: ReprogramMs = 1000,
+    stock: Annotated[
+        bool,
+        typer.Option("--stock", help="Drive the lab's own BMv2 switches, at the file's addresses and ports."),
+    ] = False,
     out: Out = None,
 ) -> None:
     """Write a fabric with another tool's topology. Hosts become racks; with none, each switch gets one.
@@ -118,18 +122,18 @@ def import_topology(
 
     Examples:
       tasuki fabric import pod-topo/topology.json --out fabric.json
-      tasuki fabric import lab.clab.yml --out fabric.json
+      tasuki fabric import lab.clab.yml --stock --out fabric.json
       tasuki fabric import topohub:topozoo/Abilene --out abilene.json
     """
-    _write(imported(source, _model(stages, reprogram_ms), mbps), out)
+    _write(imported(source, _model(stages, reprogram_ms), mbps, stock=stock), out)
 
 
-def imported(source: str, model: "SwitchModel", mbps: float) -> "Fabric":
+def imported(source: str, model: "SwitchModel", mbps: float, *, stock: bool = False) -> "Fabric":
     """Make a fabric of another tool's topology, and say what is guessed and what is left out."""
     from tasuki.printable import printable
     from tasuki.workload import read_topology
 
-    topology = read_topology(source)
+    topology = read_topology(source, stock=stock)
     fabric = topology.to_fabric(model, mbps)
     for note in topology.notes:
         typer.echo(printable(note), err=True)

@@ -22,23 +22,38 @@ _SWITCH_IMAGES = re.compile(
 _OUTSIDE_THE_LAB = ("host", "mgmt-net", "macvlan")
 
 
-@dataclass(frozen=True, slots=True)
-class Lab:
-    nodes: tuple[str, ...]
-    links: tuple[tuple[str, str], ...]
-    hosts: frozenset[str]
-    notes: tuple[str, ...]
-
-
-class _Node(msgspec.Struct):
+class Node(msgspec.Struct, rename={"mgmt_ipv4": "mgmt-ipv4", "older_mgmt_ipv4": "mgmt_ipv4"}):
     kind: str | None = None
     image: str | None = None
     group: str | None = None
     labels: dict[str, Any] | None = None
+    entrypoint: Any = None
+    cmd: Any = None
+    exec: list[Any] | None = None
+    ports: list[Any] | None = None
+    mgmt_ipv4: str | None = None
+    older_mgmt_ipv4: str | None = None
+
+    @property
+    def may_be_linux(self) -> bool:
+        """containerlab fills in variables from its environment."""
+        return self.kind == "linux" or "$" in (self.kind or "")
+
+
+@dataclass(frozen=True, slots=True)
+class Lab:
+    """Each node has what it inherits. `interfaces` has those at the ends of each link."""
+
+    nodes: Mapping[str, Node]
+    links: tuple[tuple[str, str], ...]
+    interfaces: tuple[tuple[str, str], ...]
+    hosts: frozenset[str]
+    notes: tuple[str, ...]
 
 
 class _End(msgspec.Struct):
     node: str
+    interface: Any = ""
 
 
 class _Wire(msgspec.Struct):
@@ -46,24 +61,26 @@ class _Wire(msgspec.Struct):
 
 
 class _Topology(msgspec.Struct):
-    nodes: dict[str, _Node | None]
+    nodes: dict[str, Node | None]
     links: list[_Wire] | None = None
-    defaults: _Node | None = None
-    kinds: dict[str, _Node | None] | None = None
-    groups: dict[str, _Node | None] | None = None
+    defaults: Node | None = None
+    kinds: dict[str, Node | None] | None = None
+    groups: dict[str, Node | None] | None = None
 
 
 def read_lab(topology: object) -> Lab:
     """Read a lab's `topology`. A Linux node is a switch if it joins another Linux node to anything else."""
     lab = msgspec.convert(topology, _Topology)
-    links, neighbours = _links_within(lab), defaultdict[str, set[str]](set)
+    nodes = {name: _with_inherited(node, lab) for name, node in lab.nodes.items()}
+    wires, neighbours = _wires_within(lab), defaultdict[str, set[str]](set)
+    links = [(a.node, b.node) for a, b in wires]
     for a, b in links:
         neighbours[a].add(b)
         neighbours[b].add(a)
     is_host: dict[str, bool | None] = {}
-    for name, node in lab.nodes.items():
+    for name, node in nodes.items():
         with Place("node", name):
-            is_host[name] = _is_host(node, lab)
+            is_host[name] = _is_host(node)
     unknown = [name for name in lab.nodes if is_host[name] is None]
     routers = [
         name
@@ -80,37 +97,44 @@ def read_lab(topology: object) -> Lab:
     if outward := len(lab.links or ()) - len(links):
         notes.append(f"Links that leave the lab are left out: {outward}.")
     hosts = frozenset([*guessed_hosts, *filter(is_host.get, is_host)])
-    return Lab(tuple(lab.nodes), tuple(links), hosts, tuple(notes))
+    interfaces = tuple((str(a.interface), str(b.interface)) for a, b in wires)
+    return Lab(nodes, tuple(links), interfaces, hosts, tuple(notes))
 
 
-def _links_within(lab: _Topology) -> list[tuple[str, str]]:
-    links = []
+def _wires_within(lab: _Topology) -> list[tuple[_End, _End]]:
+    wires = []
     for number, wire in enumerate(lab.links or ()):
-        ends = [end.partition(":")[0] if isinstance(end, str) else end.node for end in wire.endpoints or ()]
-        inside = [end for end in ends if end in lab.nodes or end not in _OUTSIDE_THE_LAB]
+        ends = [_End(*end.split(":", 1)) if isinstance(end, str) else end for end in wire.endpoints or ()]
+        inside = [end for end in ends if end.node in lab.nodes or end.node not in _OUTSIDE_THE_LAB]
         with Place(f"links[{number}]"):
             if len(ends) > 2:
                 raise InputError(f"it has {len(ends)} endpoints, and a link has two")
             for end in inside:
-                find(lab.nodes, end, "node")
+                find(lab.nodes, end.node, "node")
         if len(inside) == 2:
-            links.append((inside[0], inside[1]))
-    return links
+            wires.append((inside[0], inside[1]))
+    return wires
 
 
-def _is_host(node: _Node | None, lab: _Topology) -> bool | None:
-    """Go by a node's label, kind and image. Return None for Linux with an image that tells nothing."""
+def _with_inherited(node: Node | None, lab: _Topology) -> Node:
+    """A node's own settings come first, then its group's, its kind's and the defaults."""
     own = [node, (lab.groups or {}).get(node.group or "") if node else None]
     kind = _first(layer.kind for layer in [*own, lab.defaults] if layer)
     layers = [layer for layer in [*own, (lab.kinds or {}).get(kind), lab.defaults] if layer]
-    labels: Iterable[Mapping[str, Any]] = (layer.labels or {} for layer in layers)
-    if role := _first(each.get(ROLE_LABEL) for each in labels):
+    settings = {key: _first(getattr(layer, key) for layer in layers) for key in Node.__struct_fields__}
+    settings["labels"] = {ROLE_LABEL: _first((layer.labels or {}).get(ROLE_LABEL) for layer in layers)}
+    settings["exec"] = [command for layer in layers for command in layer.exec or ()]
+    return Node(**settings | {"kind": kind})
+
+
+def _is_host(node: Node) -> bool | None:
+    """Go by a node's label, kind and image. Return None for Linux with an image that tells nothing."""
+    if role := (node.labels or {}).get(ROLE_LABEL):
         if str(role).lower() not in _IS_HOST_BY_ROLE:
             raise InputError(f"its {ROLE_LABEL} is {shown(role)}, and must be host or switch")
         return _IS_HOST_BY_ROLE[role.lower()]
-    may_be_linux = kind == "linux" or "$" in kind  # containerlab fills in variables from its environment.
-    return None if may_be_linux and not _SWITCH_IMAGES.search(_first(n.image for n in layers)) else False
+    return None if node.may_be_linux and not _SWITCH_IMAGES.search(node.image or "") else False
 
 
-def _first(values: Iterable[str | None]) -> str:
-    return next(filter(None, values), "")
+def _first(values: Iterable[Any]) -> Any:
+    return next(filter(None, values), None)

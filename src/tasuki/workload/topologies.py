@@ -8,7 +8,7 @@ import re
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -29,6 +29,7 @@ from tasuki.fabric import (
 from tasuki.p4.faults import Place, find
 from tasuki.workload.containerlab import read_lab
 from tasuki.workload.fabrics import BUDGET_BYTES, MTU_BYTES
+from tasuki.workload.stock_labs import StockLab, read_stock_lab
 
 TOPOHUB = "topohub:"
 _LONGEST_NAME = 80
@@ -46,6 +47,7 @@ class Topology:
     hosts: frozenset[str] = frozenset()
     domains: Mapping[str, str] = field(default_factory=dict)
     guesses: tuple[str, ...] = ()
+    stock: StockLab | None = None
 
     @property
     def notes(self) -> list[str]:
@@ -60,15 +62,16 @@ class Topology:
             "Hosts with no link to a switch": [labels[node] for node in sorted(self.hosts - attached)],
         }
         lists = (f"{kind} are left out: {', '.join(names)}." for kind, names in left_out.items() if names)
-        return [*self.guesses, *lists]
+        return [*self.guesses, *lists, *(self.stock.notes if self.stock else ())]
 
     def to_fabric(self, model: SwitchModel, mbps: float) -> Fabric:
-        """Parallel links become one, of their joint capacity."""
+        """Parallel links become one, of their joint capacity. Stock switches use only the first."""
         if self.hosts >= self.labels.keys():
             raise InputError(" ".join([f"The topology {self.name} has no switch.", *self.guesses]))
         names = _legal_names(self.labels)
+        stock = self.stock.switches(names) if self.stock else {}
         switches = {
-            name: Switch(name, model, self.domains.get(node, name))
+            name: Switch(name, model, self.domains.get(node, name), stock.get(name))
             for node, name in names.items()
             if node not in self.hosts
         }
@@ -77,7 +80,7 @@ class Topology:
         for source, target, speed in self.links:
             ends = sorted({names[source], names[target]})
             match [end for end in ends if end in switches], [end for end in ends if end not in switches]:
-                case [_, _], []:
+                case [_, _], [] if not (stock and tuple(ends) in capacities):
                     capacities[tuple(ends)] += speed or mbps
                 case [switch], [host]:
                     uplinks[host].add(switch)
@@ -89,20 +92,27 @@ class Topology:
         )
 
 
-def read_topology(source: str) -> Topology:
-    """`topohub:KEY`, a `.graphml` file, or else a file of the P4 tutorials, p4-utils or containerlab."""
+def read_topology(source: str, *, stock: bool = False) -> Topology:
+    """`topohub:KEY`, a `.graphml` file, or else a file of the P4 tutorials, p4-utils or containerlab.
+
+    With `stock`, the fabric is to have the lab's own switches.
+    """
+    path = Path(source)
+    is_graphml = path.suffix.lower() in (".graphml", ".xml")
+    if stock and (is_graphml or source.startswith(TOPOHUB)):
+        raise InputError(f"{source} is not a lab's file, so it has no addresses of stock switches.")
     if source.startswith(TOPOHUB):
         return _from_topohub(source.removeprefix(TOPOHUB))
-    path = Path(source)
     if not path.is_file():
         raise InputError(
             f"There is no file {source}. For topohub's, write {TOPOHUB}topozoo/Abilene or the like."
         )
-    if path.suffix.lower() in (".graphml", ".xml"):
+    if is_graphml:
         return _from_graphml(path)
     text = path.read_bytes()
     try:
-        return _from_document(parse_document(text, str(path)), path)
+        topology = _from_document(document := parse_document(text, str(path)), path)
+        return _with_stock_lab(topology, document, path) if stock else topology
     except InputError as error:
         if not (action := _GO_TEMPLATE.search(text)):
             raise
@@ -124,6 +134,14 @@ def _from_document(document: Mapping[str, Any], path: Path) -> Topology:
     raise InputError(
         f"{path} has no `topology` of containerlab or p4-utils, and no `hosts` of the P4 tutorials."
     )
+
+
+def _with_stock_lab(topology: Topology, document: Mapping[str, Any], path: Path) -> Topology:
+    switches = [node for node in topology.labels if node not in topology.hosts]
+    try:
+        return replace(topology, stock=read_stock_lab(document, switches))
+    except (msgspec.ValidationError, InputError) as error:
+        raise InputError(f"{path} cannot be read as a lab of stock switches: {error}.") from error
 
 
 def _from_topohub(key: str) -> Topology:
