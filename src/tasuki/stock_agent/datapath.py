@@ -8,6 +8,10 @@ only the messages use the session, and packets use the cable. Two rules put them
   So an answered probe also shows that the cable works.
 - A packet that no rule expects waits for the messages before it, which have all been handled once the
   session waits for a later marker.
+
+A marker can be lost, so its sender repeats an unanswered probe, once its own switch has sent the last marker.
+If probes keep coming and their markers do not, the cable is cut, and the receiver ends the session. The
+sender cannot tell: it sees only silence, and is patient for as long as the other agent's process is working.
 """
 
 import asyncio
@@ -18,6 +22,8 @@ import secrets
 import select
 import time
 from dataclasses import dataclass, field
+
+import structlog
 
 from tasuki.emulator.datapath import Upcall, frames
 from tasuki.emulator.datapath.interface import SwitchDatapath
@@ -31,6 +37,8 @@ from tasuki.stock_agent.loop import StockLoop
 from tasuki.stock_agent.switch import Switch
 
 _COUNT_EVERY_S = 0.25
+_LONGEST_PROBE_GAP_S = 0.4
+_MOST_MISSED_MARKERS = 5
 _MARKERS, _NUMBER_BYTES = 1 << 32, 4
 _NEAR = 1 << 20
 """An agent's markers start at a random number, so those of an earlier process are not this near."""
@@ -40,6 +48,8 @@ _BYTES_IN_A_TURN = 2048
 _BEHIND_A_MARKER = InBand | Bind | Rebind | Ping | Pong | LeaseProbe
 """The messages that follow packets, and those that show a link to be alive."""
 _UPCALLS = {frames.MESSAGE: Upcall.MESSAGE, frames.STREAM: Upcall.STREAM, frames.LEASE: Upcall.LEASE}
+
+log = structlog.get_logger()
 
 
 @dataclass(slots=True)
@@ -53,6 +63,14 @@ class _Session:
     last_marker: int | None = None
     last_probe: int = 0
     probed_s: float | None = None
+    """Since when it has waited for an answer."""
+    probe_gap_s: float = TICK_S
+    probe_again_s: float = math.inf
+    awaited_since_s: float | None = None
+    """Since when it has waited for the marker of the neighbour's next probe."""
+    missed_markers: int = 0
+    """In how many ticks since the last marker the neighbour has sent more, while one was awaited."""
+    read_bytes_at_tick: int = 0
     is_silent: bool = False
     is_stopped: bool = False
     awaits_room: bool = False
@@ -76,7 +94,7 @@ class StockDatapath(SwitchDatapath):
     """A link's speed is whatever the lab gives it."""
 
     def __init__(self, switch: Switch, loop: StockLoop, bell: int, fence_s: float) -> None:
-        self._switch, self._loop, self._bell, self._silent_after_s = switch, loop, bell, fence_s / 6
+        self._switch, self._loop, self._bell, self._fence_s = switch, loop, bell, fence_s
         self.outboxes = _SmallPieces(loop)
         loop.backlogged_links = self.outboxes.waiting
         self._events = asyncio.get_running_loop()
@@ -230,6 +248,7 @@ class StockDatapath(SwitchDatapath):
         if (port := self._loop.ports.get(link)) is None:
             session.unsent += frames.PROBE_FRAME
             return
+        session.probe_again_s = min(session.probe_again_s, time.monotonic() + session.probe_gap_s)
         self._marker = session.last_probe = (self._marker + 1) % _MARKERS
         self._switch.order(LinkHeader(revision=self._marker, kind=Kind.MARKER, order=Order.SEND, port=port))
         session.unsent += frames.HEADER.pack(frames.PROBE, _NUMBER_BYTES) + self._marker.to_bytes(
@@ -294,7 +313,7 @@ class StockDatapath(SwitchDatapath):
         arrivals = self._loop.arrivals[link]
         while arrivals and (arrivals[0][0].kind != Kind.DATA or self._loop.expects(link, arrivals[0][0])):
             if arrivals[0][0].kind == Kind.MARKER:
-                session.last_marker = arrivals[0][0].revision
+                session.last_marker, session.missed_markers = arrivals[0][0].revision, 0
             self._loop.take_arrival(link)
 
     def _await(self, link: int, session: _Session, marker: int) -> bool:
@@ -303,7 +322,11 @@ class StockDatapath(SwitchDatapath):
             if self._loop.arrivals[link][0][0].kind == Kind.DATA:
                 self._loop.take_arrival(link)
             self._take_arrivals(link, session)
-        return session.has_seen(marker)
+        if session.has_seen(marker):
+            session.awaited_since_s = None
+            return True
+        session.awaited_since_s = session.awaited_since_s or time.monotonic()
+        return False
 
     def _discard_arrivals(self, link: int) -> None:
         while self._loop.arrivals[link]:
@@ -312,6 +335,9 @@ class StockDatapath(SwitchDatapath):
     def _hear(self, link: int, session: _Session, *, is_answer: bool) -> None:
         """Until the last probe `is_answer`ed, its marker may be lost, and the messages behind it held up."""
         session.probed_s = None if is_answer else time.monotonic()
+        if is_answer:
+            session.probe_gap_s = TICK_S
+        session.probe_again_s = math.inf if is_answer else time.monotonic() + session.probe_gap_s
         if session.is_silent:
             session.is_silent = False
             self._loop.set_silent(link, False)
@@ -322,17 +348,40 @@ class StockDatapath(SwitchDatapath):
     def _tick(self) -> None:
         self._next_tick = self._events.call_later(TICK_S, self._tick)
         now_s = time.monotonic()
+        self._probe_again(now_s)
         for link, session in self._sessions.items():
-            if session.probed_s is not None and now_s > session.probed_s + TICK_S:
-                if link in self._loop.ports:
-                    self.probe(link)
-                if now_s > session.probed_s + self._silent_after_s and not session.is_silent:
-                    session.is_silent = True
-                    self._loop.set_silent(link, True)
-                    self._upcalls.append((Upcall.SILENT, link, b""))
+            if now_s > (session.probed_s or now_s) + self._fence_s / 6 and not session.is_silent:
+                session.is_silent = True
+                self._loop.set_silent(link, True)
+                self._upcalls.append((Upcall.SILENT, link, b""))
+            self._end_if_cut(link, session, now_s)
         self._fetch(now_s)
         self._switch.send()
         if self._upcalls or self._loop.has_moved:
+            self._ring()
+
+    def _probe_again(self, now_s: float) -> None:
+        """A late answer most often means a switch that lacks a core, and each marker adds to its work."""
+        late = {link: session for link, session in self._sessions.items() if now_s > session.probe_again_s}
+        if late:
+            self._switch.flush([self._loop.ports[link] for link in late])
+        for link, session in late.items():
+            session.probe_gap_s = min(2 * session.probe_gap_s, _LONGEST_PROBE_GAP_S)
+            session.probe_again_s = math.inf
+            self.probe(link)
+
+    def _end_if_cut(self, link: int, session: _Session, now_s: float) -> None:
+        has_more = session.read_bytes > session.read_bytes_at_tick
+        session.read_bytes_at_tick = session.read_bytes
+        if session.awaited_since_s is None or not has_more:
+            return
+        self._switch.flush(())  # A switch that is behind may still have the marker.
+        session.missed_markers += 1
+        if session.missed_markers >= _MOST_MISSED_MARKERS and now_s > session.awaited_since_s + self._fence_s:
+            self._loop.collect()
+            if not self._loop.arrivals[link]:
+                log.warning("a cable loses all markers", port=self._loop.ports[link])
+                session.has_ended = True
             self._ring()
 
     def _fetch(self, now_s: float) -> None:
@@ -341,7 +390,8 @@ class StockDatapath(SwitchDatapath):
             self._counted_s = now_s
             self._loop.fetch_counts()
             for link in self._watched | self._loop.busy_links:
-                self.probe(link)
+                if link in self._sessions and self._sessions[link].probe_again_s == math.inf:
+                    self.probe(link)
             self._loop.busy_links.clear()
         for segment in self._loop.running_segments:
             segment.fetch_digests()

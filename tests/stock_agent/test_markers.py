@@ -1,0 +1,62 @@
+"""An agent tells a cut cable from a neighbour that is only late, and spares a late one its probes."""
+
+import asyncio
+import os
+import socket
+from contextlib import asynccontextmanager
+
+import pytest
+
+from tasuki.emulator.datapath import Upcall, frames
+from tasuki.stock_agent.datapath import StockDatapath
+from tasuki.stock_agent.loop import StockLoop
+from tests.support.interpreted_switch import interpreted_lab
+from tests.support.stock import one_switch
+
+LINK, FENCE_S, STEP_S = 0, 0.3, 0.05
+PROBE = frames.HEADER.pack(frames.PROBE, 4) + bytes(4)
+
+
+@pytest.fixture(scope="module")
+def switch():
+    """It has no cable, so no marker ever comes."""
+    with one_switch(interpreted_lab) as connected:
+        yield connected
+
+
+@asynccontextmanager
+async def session_of(switch):
+    loop, bell, (ours, neighbour) = StockLoop(48, switch), os.eventfd(0), socket.socketpair()
+    loop.ports = {LINK: 1}
+    ours.setblocking(False)
+    datapath = StockDatapath(switch, loop, bell, FENCE_S)
+    with ours, neighbour:
+        datapath.set_session(LINK, ours.fileno())
+        yield datapath, neighbour
+        datapath.stop()
+    os.close(bell)
+
+
+@pytest.mark.parametrize("goes_on", [True, False], ids=["cut", "late"])
+def test_a_session_ends_only_if_probes_keep_coming_without_their_markers(switch, goes_on):
+    async def has_ended():
+        async with session_of(switch) as (datapath, neighbour):
+            for step in range(40):
+                if goes_on or not step:
+                    neighbour.sendall(PROBE)
+                await asyncio.sleep(STEP_S)
+                if any(kind == Upcall.ENDED for kind, _, _ in datapath.take_upcalls()):
+                    return True
+            return False
+
+    assert asyncio.run(has_ended()) == goes_on
+
+
+def test_an_unanswered_probe_is_repeated_ever_more_seldom(switch):
+    async def probes():
+        async with session_of(switch) as (datapath, neighbour):
+            datapath.set_attention(LINK, True, False)
+            await asyncio.sleep(2)
+            return len(neighbour.recv(1 << 16)) // len(PROBE)
+
+    assert 2 <= asyncio.run(probes()) <= 8
