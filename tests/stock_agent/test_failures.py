@@ -2,10 +2,12 @@
 
 import signal
 import time
+from contextlib import closing
 from functools import partial
 
 import pytest
 
+from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tests.stock_agent.numbering import NAME, Numbering
 from tests.support.cluster import RACKS
 from tests.support.stock import LABS
@@ -107,3 +109,10 @@ def test_an_edit_goes_live_while_an_idle_switch_has_no_cables(rig):
     cut_the_cables(rig, idle, edit)
     eventually(lambda: rig.client.deployment(NAME).live_version == 2)
     assert live_versions == [2]
+
+
+def test_a_sleeping_agent_has_the_state_of_its_switch(rig):
+    """Its neighbours are then patient with a switch that waits for a core, and not with a stopped one."""
+    name, directory = next(iter(rig.fabric.switches)), rig.cluster.directory()
+    with closing(ProcessStates(directory)) as states:
+        pause_the_switch(rig, name, lambda: eventually(lambda: states.of(name) is ProcessState.STOPPED))

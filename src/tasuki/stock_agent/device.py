@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import os
 from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from typing import Any, NoReturn, cast
 
@@ -30,6 +30,7 @@ from tasuki.stock_agent.segments import Segment
 from tasuki.stock_agent.switch import Switch
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.externs import BankKey, Change, unpack
+from tasuki.wire.process_probe import SWITCH_PID_FILE
 
 log = structlog.get_logger()
 
@@ -38,6 +39,10 @@ def run_agent(name: str, fabric: Fabric, directory: Directory, **options: Any) -
     """Run an agent, with the options of `run_switch`. It waits for its switch, and empties it."""
     where, bell = cast(StockSwitch, fabric.switches[name].stock), os.eventfd(0, os.EFD_NONBLOCK)
     switch = Switch(where, partial(os.eventfd_write, bell, 1), _give_up)
+    if disk := options.get("disk"):
+        with suppress(OSError):  # Without the file, a late switch is only given less time.
+            disk.mkdir(parents=True, exist_ok=True)
+            (disk / SWITCH_PID_FILE).write_text(str(switch.pid))
     run_switch(name, fabric, directory, new_device=partial(AgentDevice, switch, bell), **options)
 
 

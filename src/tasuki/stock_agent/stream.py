@@ -14,6 +14,7 @@ import h2.exceptions
 from h2.settings import SettingCodes
 
 from tasuki.addresses import host_and_port
+from tasuki.wire.peers import process_of
 
 _PREFIX = struct.Struct("!?I")
 _WINDOW_BYTES, _READ_BYTES = 1 << 24, 1 << 16
@@ -30,6 +31,7 @@ class Stream:
         else:
             self._socket = socket.create_connection(host_and_port(address))
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.server_pid = process_of(self._socket)
         self._on_message, self._unsent, self._unread = on_message, bytearray(), bytearray()
         self._poll = select.poll()
         self._poll.register(self._socket, select.POLLIN)

@@ -15,7 +15,7 @@ from tasuki.emulator.engine import note_progress
 from tasuki.errors import InputError
 from tasuki.fabric import StockSwitch
 from tasuki.stock import HEADER_BYTES, LinkHeader, Order
-from tasuki.stock.base import FLUSHED
+from tasuki.stock.base import CPU_PORT, FLUSHED
 from tasuki.stock.memory import WORD_BYTES
 from tasuki.stock_agent.stream import Stream
 from tasuki.wire.p4runtime import service
@@ -39,7 +39,7 @@ class Switch:
     """`frames` has what the switch has given the agent, in order. `ring` is called whenever it grows.
 
     Making one waits for the switch, and empties it. `give_up` ends the process. Nothing here has a deadline,
-    since a switch that is only paused still has its registers.
+    since a switch that is only paused still has its registers. `pid` is 0 if the switch's process is unknown.
     """
 
     def __init__(
@@ -57,12 +57,14 @@ class Switch:
         log.info("waiting for the stock switch", address=where.address)
         grpc.channel_ready_future(self._channel).result()
         self._stream = Stream(where.address, service.STREAM.path, self._hear)
-        self.fileno = self._stream.fileno
+        self.fileno, self.pid = self._stream.fileno, self._stream.server_pid
         bid = p4r.StreamMessageRequest(arbitration=p4r.MasterArbitrationUpdate(**self._who))
         self._stream.put(bid.SerializeToString())
         while not self._is_primary:
             self.exchange(None)
         self.load(stock.link({}))
+        log.info("waiting for an answer on the switch's CPU port", needs=f"--cpu-port {CPU_PORT}")
+        self.flush(())
 
     def close(self) -> None:
         self._stream.close()

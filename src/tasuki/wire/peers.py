@@ -51,6 +51,14 @@ class _Socket(NamedTuple):
     inode: int
 
 
+def process_of(connection: socket.socket) -> int:
+    """Return the peer's process id, or 0 unless it is a Unix socket's peer that this process can see."""
+    if connection.family != socket.AF_UNIX:
+        return 0
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    return int(_CREDENTIALS.unpack(credentials)[0])
+
+
 def origin_of(connection: socket.socket) -> Origin:
     """Raises OSError if the connection has already ended."""
     if connection.family == socket.AF_UNIX:

@@ -30,6 +30,8 @@ LEAVE_SIGNAL = signal.SIGUSR2
 CELLS_FILE, RING_FILE = "cells", "cells.ring"
 """A node's log of registers. A process that is terminated removes the ring."""
 """The file on a node's disk in which its terminated process has left its registers."""
+SWITCH_PID_FILE = "switch.pid"
+"""The file on an agent's disk that names the process of its stock switch."""
 
 # A node's device id, when it was asked about by the asker's clock, and a `ProcessState`.
 _REPORT = struct.Struct("!QdB")
@@ -165,6 +167,14 @@ def state_of_process(pid: int | None) -> ProcessState:
             if state in _STATES:
                 return _STATES[state]
     return ProcessState.UNKNOWN
+
+
+def state_of_stock_node(agent_pid: int, disk: Path) -> ProcessState:
+    """An agent sleeps while it waits for its switch, so the node's state is then that of the switch."""
+    state = state_of_process(agent_pid)
+    with contextlib.suppress(OSError, ValueError):
+        state = state or state_of_process(int((disk / SWITCH_PID_FILE).read_text()))
+    return state
 
 
 def _send(sock: socket.socket, keyring: Keyring, role: bytes, report: bytes, to: tuple[str, int]) -> None:

@@ -26,7 +26,14 @@ from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.wire.peers import is_listening
-from tasuki.wire.process_probe import CELLS_FILE, LEAVE_SIGNAL, RING_FILE, ProcessState, state_of_process
+from tasuki.wire.process_probe import (
+    CELLS_FILE,
+    LEAVE_SIGNAL,
+    RING_FILE,
+    ProcessState,
+    state_of_process,
+    state_of_stock_node,
+)
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -85,6 +92,7 @@ class Supervisor:
         switches = load_fabric(blueprint.fabric).switches if blueprint.fabric else {}
         limits = {model: limits_of(model) for model in {switch.model for switch in switches.values()}}
         self._limits = {name: limits[switch.model] for name, switch in switches.items()}
+        self._agents = {name for name, switch in switches.items() if switch.stock}
 
     async def start_all(self) -> list[str]:
         """Start the processes that have never run, and return their names."""
@@ -246,6 +254,8 @@ class Supervisor:
         name = self._node_names.get(device_id)
         if name is None or (child := self._latest.get(name)) is None:
             return ProcessState.GONE
+        if child.running and name in self._agents:
+            return state_of_stock_node(child.pid, self._state.disk(name))
         if child.running:
             return state_of_process(child.pid)
         return ProcessState.GONE_WITH_CELLS if self._are_cells_awaited(name) else ProcessState.GONE
