@@ -9,7 +9,7 @@ import pytest
 from finsy.proto import p4r
 
 from benchmarks.writes import faults
-from tasuki import api
+from tasuki import api, p4
 from tasuki.cluster import running_cluster
 from tasuki.cluster.stock_lab import with_stock_switches
 from tasuki.errors import InputError
@@ -17,8 +17,9 @@ from tasuki.fabric import dump_fabric
 from tests.stock_agent.numbering import CELL, FRAME, KNOWN, NAME, P4INFO, Numbering, host
 from tests.support import externs
 from tests.support.cluster import FABRIC
-from tests.support.p4runtime import MODIFY, Controller, connected, number
-from tests.support.stock import short_folder
+from tests.support.p4runtime import MODIFY, Controller, connected, document, number
+from tests.support.programs import replicating
+from tests.support.stock import LABS, short_folder
 from tests.support.waiting import eventually
 
 
@@ -137,3 +138,28 @@ def test_what_stock_switches_cannot_do_is_refused_by_name(rig):
         rig.client.capture(api.CaptureRequest(node="pod0-leaf0", neighbour="pod0-agg0"))
     with pytest.raises(InputError, match="cannot be changed"):
         rig.client.apply_fabric(dump_fabric(FABRIC))
+
+
+@pytest.mark.parametrize("new_lab", LABS[:1], indirect=True)
+def test_copies_and_passes_are_refused_by_name_and_clones_with_no_session_are_left_out_aloud(rig):
+    def apply(statement, entries=None):
+        program = json.loads(replicating.document(replicating.simple_program([statement], [])))
+        rig.client.apply(
+            NAME, document(100, program=program, p4info=None, entries=entries, stock=True, copies=1)
+        )
+
+    clone, session = (
+        replicating.request(replicating.CLONE),
+        {"clone_session_id": 7, "replicas": [{"egress_port": 2}]},
+    )
+    for feature, *given in (
+        ("multicast", p4.Assign(replicating.GROUP, p4.Const(1))),
+        ("further passes", replicating.request(replicating.RECIRCULATE)),
+        ("further passes", replicating.request(replicating.RESUBMIT)),
+        ("clones", clone, {"clone_session_entries": [session]}),
+    ):
+        with pytest.raises(api.RefusedError, match=f"on a stock switch.*{feature}"):
+            apply(*given)
+    apply(clone)
+    (warning,) = (each for each in rig.client.deployment(NAME).warnings if each.code == "clones_left_out")
+    assert "stock switch" in warning.message
