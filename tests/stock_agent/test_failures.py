@@ -2,13 +2,14 @@
 
 import signal
 import time
+from contextlib import closing
 from functools import partial
 
 import pytest
 
+from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tests.stock_agent.numbering import NAME, Numbering
 from tests.support.cluster import RACKS
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.stock import LABS
 from tests.support.waiting import eventually
 
@@ -95,7 +96,6 @@ def test_the_loss_of_registers_and_counts_is_reported_and_the_tenant_comes_back(
     eventually(lambda: rig.client.deployment(NAME).state == "live")
 
 
-@known_issue("An edit is placed on a switch whose cables are cut, and waits for them.")
 @pytest.mark.parametrize("new_lab", LABS[1:], indirect=True)
 def test_an_edit_goes_live_while_an_idle_switch_has_no_cables(rig):
     tenant, live_versions = Numbering(rig), []
@@ -108,4 +108,11 @@ def test_an_edit_goes_live_while_an_idle_switch_has_no_cables(rig):
 
     cut_the_cables(rig, idle, edit)
     eventually(lambda: rig.client.deployment(NAME).live_version == 2)
-    expect_once_mended(live_versions == [2])
+    assert live_versions == [2]
+
+
+def test_a_sleeping_agent_has_the_state_of_its_switch(rig):
+    """Its neighbours are then patient with a switch that waits for a core, and not with a stopped one."""
+    name, directory = next(iter(rig.fabric.switches)), rig.cluster.directory()
+    with closing(ProcessStates(directory)) as states:
+        pause_the_switch(rig, name, lambda: eventually(lambda: states.of(name) is ProcessState.STOPPED))
