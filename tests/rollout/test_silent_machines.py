@@ -2,6 +2,7 @@
 
 import pytest
 
+from tasuki.forwarding import Batch
 from tasuki.rollout import AdminState, SituationJob, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.draining import rehearsal
@@ -290,6 +291,15 @@ def test_the_switches_of_a_machine_that_is_off_are_drained_with_one_rehearsal():
     assert sum(map(is_the_rehearsal_of_a_drain, jobs)) == 1
 
 
+def packets_on_links(cluster: Scenario) -> int:
+    queues = (
+        session.queues[name]
+        for name, process in cluster.wiring.processes.items()
+        for session in process.sessions.values()
+    )
+    return sum(item.packets for queue in queues for item in queue if isinstance(item, Batch))
+
+
 def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_on_another_switch():
     """Reports come at once here, so a second of the five is left for them.
 
@@ -303,10 +313,10 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
             counts, packets = packet_counts(cluster.leader.state)["a"], cluster.promises.packets
             pathless = [each for each in packets if (each.endpoint, each.to_port) == ("pod2-rack0", 2)]
             ages_s = [cluster.now_s - each.sent_s for each in pathless]
-            are_hidden = counts["no_path"] + counts["waiting"] < sum(age_s > 4 for age_s in ages_s)
+            hidden = sum(age_s > 4 for age_s in ages_s) - counts["no_path"] - counts["waiting"]
             are_relocated = any(relocations(cluster.leader.state.current("a").routing))
-            assert not are_hidden or (are_relocated and not were_in_flight)
-            were_in_flight = are_hidden
+            assert hidden <= (packets_on_links(cluster) if are_relocated and not were_in_flight else 0)
+            were_in_flight = hidden > 0
             assert counts["no_path"] + counts["switch_failure"] >= sum(age_s > 20 for age_s in ages_s)
 
 
