@@ -117,6 +117,8 @@ With all three messages out, 100 seeds of those five worlds passed. So did 100 w
 
 - A probe divides at each set of steered shards, so three sets of four make 64 parts. Join the parts at the switches if that occurs.
 - **A returning machine still loses what it runs in its first 0.1 s.** To hand those packets on, the leader would have to resume from routes that it has closed and counted as lost, and only where the version is the same and has no register. That was not built.
+- Fewer packets now enter a failure, so the simulator's random worlds reach the code for stuck packets less often.
+- A lane that has lost its lease goes on with its next probe, up to 0.2 s after its way is whole again. A rack could probe at once when its own hop changes.
 - One silent shard stops its whole lane until it is fenced. At first the lane stopped for as long as any shard had no hop, which with no leader cost packets that had a path.
 
 ## On real nodes
@@ -145,8 +147,13 @@ The plan was to count ended leases before enforcing them. The enforced run answe
 
 The first packet of an idle lane took 0.54 ms with leases and 0.53 ms without: medians of nine, on real nodes in one process, with two hops to the segment.
 
-Of about 650 fresh seeds, mostly of `--paths`, `--lasting`, `--stops` and `--rides`, four failed. Only the one of `--ports` above was the lease's.
-In `--paths` 7930019 and 7920043, on 2ddd742c, only the leader reaches a register's standby while its arbiter is dead or cut off. In `--order` 7940039, two packets come out of a link that has healed. Both cases are known issues.
+Of about 700 fresh seeds, mostly of `--paths`, `--lasting`, `--stops` and `--rides`, six failed. Two of `--ports` passed once a rack that restarts did without leases. The other four are known issues, in which no packet waited for a lease in vain.
+
+| seed | commit | what happens |
+|---|---|---|
+| `--paths` 7930019 and 7920043 | 2ddd742c | Only the leader reaches a register's standby, while its arbiter is dead or cut off. |
+| `--order` 7940039 | about 4bac6c0e | Two packets come out of a link that has healed. |
+| `--ports` 7940040 | 4dacd082 | 27 packets wait on two switches for a rack that restarts. After the repair's flip they move to a third in the old routes, and only the next flip resumes them. Not traced further. |
 
 ### A flip waits for a round trip
 
@@ -170,6 +177,6 @@ None of these was a fault of the lease. Probes change the simulator's draws, and
 | `test_fabric_changes.py`, a blocked change | The simulated operator undoes such a change with a chance of 2% in each tick. | It does not, in that test. |
 | `test_stored_stops.py` | A packet was sent in the tick in which the stop ended, and counted after the test's first reading. | It reads a second later. |
 | `test_stops.py`, a restore with no leader | The known issue shows only if the packet is slower than the restore. | It tries eight timings. |
-| `simulator/test_histories.py`, seed 474 | Copies filled a link, whose queue after a cut took 1.9 s. The check gave each packet 1.5 s. | If a packet is missing, it waits for as long as the longest link's queue then takes, and no longer. |
+| `simulator/test_histories.py`, seed 474 | Copies filled a link, whose queue after a cut took 1.9 s. The check gave each packet 1.5 s. | If a packet is missing, it waits for as long as its own deployment's longest queue then takes, and no longer. |
 | `simulator/test_register_mutants.py`, marks left behind | One seed in 300 had caught it, and now none did. | A written scenario catches it. |
 | `test_healing.py`, every copy is silent | Nothing is lost any more. | It asserts that, and expects the wait to fail. |

@@ -287,9 +287,10 @@ class RegisterWorld(World):
     def _check_flows_return_with_no_leader(self) -> None:
         self._pass(BACK_WITHIN_S + ON_ITS_WAY_S)
         sent = self._sent_between(self.now_s - ON_ITS_WAY_S - 1, self.now_s - ON_ITS_WAY_S)
-        if not all(packet.delivered for packet in sent):  # Copies can fill a link, and that is no failure.
-            for _ in range(self.wiring.longest_queue_turns // TURNS_PER_TICK):
-                self.tick(lambda: None)
+        # Copies can fill a link, and that is no failure. Only a deployment's own queue excuses its packets.
+        missing = {packet.deployment for packet in sent if not packet.delivered}
+        for _ in range(min(map(self.wiring.longest_queue_turns, missing), default=0) // TURNS_PER_TICK):
+            self.tick(lambda: None)
         self._expect_delivered(sent, PROGRESS, "there is no leader, but every node and link works again")
 
     def _check_nothing_lost_or_reordered(self, packets: list[Packet]) -> None:

@@ -33,15 +33,15 @@ class TimedWiring(Wiring):
         waiting = ((each, other) for each in self.processes.values() for other in each.machine.waiting)
         return super().has_queues or any(self._credit_of(each.name, other) <= 0 for each, other in waiting)
 
-    @property
-    def longest_queue_turns(self) -> int:
-        """How long the fullest link will take to send what waits for it now."""
+    def longest_queue_turns(self, deployment: str) -> int:
+        """How long a link will take to send what now waits for it, at most, if some is this deployment's."""
         return max(
             (
                 each.machine._traffic.links.outboxes.packet_bytes(each.machine.link_numbers[other])
                 // self._rates.get(frozenset((each.name, other)), 1 << 62)
                 for each in self.processes.values()
                 for other in each.machine.waiting
+                if deployment in each.machine.waiting_bytes(other)
             ),
             default=0,
         )
