@@ -143,13 +143,15 @@ def test_an_undo_that_a_leaders_death_cuts_short_serves_only_once_it_has_all_row
 
 
 def test_a_deletion_stays_undoable_while_its_name_or_its_vni_is_taken(app):
+    app.client.write("app", insert=[row(LAST, 101, 1)])
     app.client.delete("app")
     app.rig.deploy("squatter", app.vni)
     with pytest.raises(InputError, match="in use"):
         app.client.undelete("app")
     app.client.delete("squatter")
     http, key = app.rig.http(), {"Idempotency-Key": "back"}
-    assert [http.post("/v1/deleted/app/restore", headers=key).json()["version"] for _ in range(2)] == [1, 1]
+    answers = [http.post("/v1/deleted/app/restore", headers=key).json() for _ in range(2)]
+    assert [(each["version"], each["restored_rows"]) for each in answers] == [(1, 1), (1, 1)]
     app.rig.deploy("squatter", app.rig.vni())
     with pytest.raises(ConflictError, match="Another deployment"):
         app.client.undelete("squatter")
@@ -197,6 +199,31 @@ def test_the_trash_is_bounded_for_each_owner_and_emptied_after_a_day():
     assert list(trash.visible(replace(later, now_s=5), "other")) == ["other.a"]
 
 
+@pytest.mark.parametrize("is_edited_since", [False, True])
+def test_an_undo_takes_a_backups_rows_out_again_but_for_those_written_since(
+    app, command, tmp_path, is_edited_since
+):
+    def written() -> dict[int, int]:
+        found = (each for each in rows(app.client) if each["table"] == LAST and "match" in each)
+        pairs = ((each["match"]["key"], each["action_params"]["to"]) for each in found)
+        return {key: to for key, to in pairs if 100 < key < 200}
+
+    client, backup = app.client, tmp_path / "backup"
+    client.write("app", insert=[row(LAST, key, 1) for key in (101, 102, 103, 104, 105)])
+    command(f"store backup {backup}")
+    client.write("app", modify=[row(LAST, 101, 9), row(LAST, 104, 9)], delete=[row(LAST, 102)])
+    client.write("app", insert=[row(LAST, 106, 9)])
+    command(f"store restore {backup} --only app --yes")
+    client.wait_until_live("app", 2)
+    assert written() == dict.fromkeys((101, 102, 103, 104, 105), 1)
+    client.write("app", modify=[row(LAST, 104, 7)], insert=[row(LAST, 107, 7)])
+    if is_edited_since:
+        app.edit(mark=8, size=65)
+
+    client.wait_until_live("app", client.restore("app", 1).version)
+    assert written() == {101: 9, 103: 1, 104: 7, 105: 1, 106: 9, 107: 7}
+
+
 def test_one_deployment_is_restored_from_a_backup_and_no_other_is_touched(app, command, tmp_path):
     client, backup = app.client, tmp_path / "backup"
     app.rig.deploy("other", other_vni := app.rig.vni())
@@ -216,7 +243,7 @@ def test_one_deployment_is_restored_from_a_backup_and_no_other_is_touched(app, c
 
     client.wait_until_live("app", client.restore("app", 2).version)
     assert app.answer_to(6) == 66
-    assert [each for each in later if each not in rows(client)] == []
+    assert rows(client) == later
 
     command("delete app --purge")
     command(f"store restore {backup} --only app --yes")

@@ -82,6 +82,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
 
     An empty list stands for the file's own order.
     """
+    from_a_backup: "SetAside | None" = None
+    """The rows that were written to the new version to bring it back. An undo takes them out with it."""
 
     @property
     def is_empty(self) -> bool:

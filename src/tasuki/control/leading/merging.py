@@ -37,8 +37,8 @@ from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
 from tasuki.entries.merging import ranks_in, writes_in
-from tasuki.entries.merging.reviving import still_revived
-from tasuki.errors import InputError, NotFoundError, UnsupportedError
+from tasuki.entries.merging.reviving import still_from_backups, still_revived
+from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, version_key
 from tasuki.rollout.counts.counters import counting_copies
@@ -114,6 +114,7 @@ class Merging:
         is_plain &= not self._ranked_by
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
         reads_held_writes |= bool((held := await self._left_by_the_held_version()) and held.revived)
+        reads_held_writes |= bool(await self._backups_undone(undone))
         if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes):
             entries.release_writes(self.known)
         return is_plain
@@ -427,6 +428,10 @@ class Merging:
             edit = replace(
                 edit, revived=revived, spared=held.spared, completed=held.completed, filled=held.filled
             )
+        if backups := await self._backups_undone(undone):
+            rows = await in_steps(still_from_backups(backups, await self._entries_of(self._origin)))
+            joined = {space: {**edit.revived.get(space, {}), **each} for space, each in rows.items()}
+            edit = replace(edit, revived={**edit.revived, **joined})
         return replace(
             edit,
             is_held=self.heritage.is_held,
@@ -436,6 +441,22 @@ class Merging:
             kept={space: files[each] for space, each in _by_space(kept).items()},
             last_kept={space: files[each] for space, each in _by_space(last_kept).items()},
         )
+
+    async def _backups_undone(self, undone: list[str]) -> list[SetAside]:
+        """Return the rows that restores have written to the versions which an undo takes back."""
+        if self._mode is not Mode.UNDO:
+            return []
+
+        async def backups_in(blobs: list[str]) -> list[SetAside]:
+            found = [SetAside.decode(await self.leader.blobs.get(each)) for each in blobs]
+            return [each.from_a_backup for each in found if each.from_a_backup]
+
+        if await backups_in(self._set_aside_after(self._origin, through=self.known.version)):
+            raise ConflictError(
+                f"A restore of {self.known.name} from a backup is unfinished, and has written to the version"
+                " that serves. Run the restore again, or resume the rollout. Then it can be undone."
+            )
+        return await backups_in(undone)
 
     async def _left_by_the_held_version(self) -> SetAside | None:
         with contextlib.suppress(NotFoundError):  # The blob is damaged: all rows count as written.

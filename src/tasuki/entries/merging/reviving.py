@@ -8,20 +8,24 @@ reason for the next edit to keep those: that edit's file is compared with the on
 
 And an undo *completes* rows that stayed, with the arguments and rates that they had lost. The next edit takes
 such a row from the version that serves.
+
+A version that was brought back from a backup has had the backup's rows written to it. An undo of that version
+withdraws them likewise.
 """
 
 import contextlib
 import dataclasses
 import hashlib
+from collections.abc import Iterable
 
 from tasuki.entries import items
 from tasuki.entries.comparing import Differences, file_rows, written_rows
 from tasuki.entries.contents import Contents
-from tasuki.entries.edits import Edit, Noted, Serving
+from tasuki.entries.edits import Edit, Noted, Serving, SetAside
 from tasuki.entries.filling import forget_filled
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
-from tasuki.entries.rows import ITEMS_IN_A_STEP, Row, Steps, rows_in
+from tasuki.entries.rows import ITEMS_IN_A_STEP, Row, Steps, are_alike, rows_in
 from tasuki.entries.schema import Schema
 from tasuki.entries.written_arguments import arguments_in, notes_of, read_note
 from tasuki.p4.key_conversion import CannotFollowError
@@ -54,6 +58,26 @@ def still_revived(noted: Noted, held: Serving, serving: Serving) -> Steps[dict[S
             if fingerprint_of(row) == fingerprint and not _is_among(writes, follower, space, key, row):
                 revived.setdefault(space, {})[key] = row
     return revived
+
+
+def still_from_backups(backups: Iterable[SetAside], latest: Serving) -> Steps[dict[Space, Differences]]:
+    """Return the rows of the `latest` version that are still as the restores of these backups wrote them."""
+    schema, found, step = latest.catalog.schema, dict[Space, Differences](), items.Step(ITEMS_IN_A_STEP)
+    for backup in backups:
+        follower = Follower(backup.schema, schema)
+        for space in filter(schema.can_hold, backup.writes):
+            present = yield from rows_in(latest.contents.spaces, schema, space)
+            for key, row in backup.writes[space].items():
+                if step.is_full_after(row.body if row else None):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    new_key = follower.key(space, key, present)
+                    followed = row and Row(
+                        0, follower.body(space, key, row.body), follower.rates(space, row.rates)
+                    )
+                    if are_alike(followed, present.get(new_key)):
+                        found.setdefault(space, {})[new_key] = present.get(new_key)
+    return found
 
 
 def without_written_arguments(

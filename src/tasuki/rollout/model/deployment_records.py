@@ -167,6 +167,8 @@ class CarriedOut:
     serial: int
     token_sha256: str = ""
     token_salt: str = ""
+    restored_rows: int = 0
+    """How many it wrote, if it brought a deployment back."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,12 +16,16 @@ from tasuki import api
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, SubmissionRoute
 from tasuki.control.http.routes.submissions import Name, submit_version
 from tasuki.control.leading.parcels import Parcel
+from tasuki.digests import digest
 from tasuki.entries import Code, Update, Verb
-from tasuki.entries.edits import SetAside
+from tasuki.entries.comparing import Differences
+from tasuki.entries.edits import Returned, SetAside
+from tasuki.entries.items import encode
 from tasuki.entries.rewriting import updates_for
 from tasuki.errors import ConflictError
 from tasuki.rollout import Deployment, Situation, State
 from tasuki.rollout.model.deployment_records import Remains
+from tasuki.rollout.model.state import version_key
 from tasuki.rollout.wishes import intent, repeats, trash
 from tasuki.writes import Write
 
@@ -89,10 +93,14 @@ async def restore_deployment(name: Name, request: Request, context: Context) -> 
 
 
 def _answer_to_a_repeat(context: RequestContext, name: str) -> api.Acknowledgement | None:
-    if not repeats.earlier(context.leader.state, context.keyed):
+    if not (earlier := repeats.earlier(context.leader.state, context.keyed)):
         return None
     release = context.leader.state.target(intent.find(context.leader.state, name))
-    return api.Acknowledgement(version=release.version, metadata_bytes=release.chain.metadata_bytes)
+    return api.Acknowledgement(
+        version=release.version,
+        metadata_bytes=release.chain.metadata_bytes,
+        restored_rows=earlier.restored_rows,
+    )
 
 
 async def _bring_back(
@@ -111,6 +119,8 @@ async def _bring_back(
     deployment = intent.find(leader.state, name)
     if remains.strings:
         await leader.change(partial(_with_strings, deployment, remains))
+    if known and written:
+        await _note_for_an_undo(context, deployment, written)
     count = await _write_again(context, deployment, acknowledged.version, written) if written else 0
 
     def finish(now: Situation) -> State:
@@ -122,9 +132,9 @@ async def _bring_back(
             trash.forget(situation.state, name)
         words = f"{name} is brought back {whence}, with written rows: {count:,}."
         situation.record("brought_back", words, deployment=found.id, version=found.version, author=author)
-        return situation.state
+        return repeats.remember(situation.state, context.keyed, restored_rows=count)
 
-    await context.change_once(finish)
+    await leader.change(finish)
     return acknowledged.model_copy(update={"restored_rows": count})
 
 
@@ -153,6 +163,26 @@ def _with_strings(deployment: Deployment, remains: Remains, now: Situation) -> S
             remains.string_types,
         )
     return state
+
+
+async def _note_for_an_undo(context: RequestContext, deployment: Deployment, written: SetAside) -> None:
+    """Say that these rows come with the latest version. As writes they would win over what it replaces."""
+    leader, key = context.leader, version_key(deployment.id, deployment.version)
+    earlier = leader.state.versions[key].set_aside
+    own = SetAside.decode(await leader.blobs.get(earlier)) if earlier else SetAside(written.schema, {})
+    own.from_a_backup = SetAside(written.schema, written.writes)
+    own.returned = Returned(written.schema, {space: list(rows) for space, rows in written.writes.items()})
+    own.writes = {**dict.fromkeys(written.writes, Differences()), **own.writes}
+    blob = encode(own)
+
+    def decide(now: Situation) -> State:
+        state = now.state.draft()
+        if key in state.versions:
+            state.versions[key] = replace(state.versions[key], set_aside=digest(blob))
+        return state
+
+    async with leader.blobs.holding({digest(blob): blob}):
+        await leader.change(decide)
 
 
 async def _write_again(
