@@ -63,4 +63,5 @@ On 32 EPYC cores, `crowd`'s first deployments took 45.3 s before these changes, 
 - **That there was a hot spot.** After these changes no function has more than 4% of the samples. Building dataclasses has the most.
 - **That five cores could show `crowd`'s latency.** Its idle nodes, controllers and store took four of them.
 - **That seeking a drain's riders less often would shorten it.** That search is a tenth of the thread. The model's drain of the whole `crowd` took 35 s with it and 38 s without, which is within the noise, so it was dropped.
-  Both runs had a leader that had just started from saved state, and made about 200 generations after their rides. A leader that had made the deployments itself took 10 s and made two. The cause is not known.
+  What matters more is whether one switch misses the claim of the others. In a run that was traced, 79 were granted together, and the last came 14 s later. Meanwhile about 175 riders got fresh routes.
+  With another leader's history no such generations came first, and the drain took 10 s. Why that switch was late is not known.
