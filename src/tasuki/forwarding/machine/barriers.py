@@ -55,6 +55,7 @@ class _Wait:
     """The groups at which it is still behind packets."""
     unanswered: dict[int, Hop] = field(default_factory=dict)
     """By the barrier's serial number."""
+    has_lost_a_hop: bool = False
     ticks_left: int = BACKUP_PATIENCE_TICKS
     is_at_the_gate: bool = False
     has_passed_the_gate: bool = False
@@ -141,7 +142,9 @@ class Barriers:
                 if NoRoute(vertex, group) not in self._traffic.buffer and group not in vertex.moving:
                     self._pass_on(wait, group)
             if not (wait.unsent or any(map(vertex.is_live, wait.unanswered.values()))):
-                if wait.asker and wait.unanswered:  # What was queued for the lost hop is in the buffer again.
+                if wait.asker and (
+                    wait.unanswered or wait.has_lost_a_hop
+                ):  # Its queue is in the buffer again.
                     self.note_passed(vertex, goes_on=False)
                 self._end(wait)
 
@@ -184,8 +187,16 @@ class Barriers:
         self._waits = [each for each in self._waits if each.vertex is not vertex]
 
     def lose_source(self, generation: Generation, neighbour: str) -> None:
-        """Marks the packets that a lost neighbour's backup may pass."""
+        """Marks the packets that a lost neighbour's backup may pass, and awaits no more of its answers.
+
+        A barrier is lost with its session, even if the next one is up before its entry is examined.
+        """
         self._account()
+        for wait in self._waits:
+            if wait.vertex.generation is generation:
+                kept = {serial: hop for serial, hop in wait.unanswered.items() if hop.node != neighbour}
+                wait.has_lost_a_hop |= kept != wait.unanswered
+                wait.unanswered = kept
         for vertex in generation.vertices:
             if vertex.is_open and neighbour in vertex.sources and neighbour in vertex.received_from:
                 # A rack's backup leads to the same first host, and a rack that restarts takes none.
