@@ -27,5 +27,9 @@ The figures are from `benchmarks.control.fullness --drain SEED`, in single runs 
 | ahead of the spares, with displacement | 3.1, 0.9, 3.3, 2.7 s | 4.2 s |
 | and detours during the outage | 2.3, 1.2, 2.5, 2.0 s | 2.9, 2.7, 1.2, 2.1 s |
 
+Four drains of `full-packed` in a row, 7 s apart, took 1.2, 1.1, 1.0 and 2.6 s. With outages of 25 s, a drain of `full-shared` with a cornered segment takes 26 s.
+That run showed a fault: routes that had left a spare early were laid again and again, since a usable copy seemed to be missing from them. It took 907 generations, and now takes 111. No small test reproduces it.
+[edits-in-place.md](edits-in-place.md#on-a-real-cluster) has a real cluster's figures, from before that fix.
+
 **The cost is redundancy.** At the grant about 50 segments of `full-shared` have one copy, and 5 after 10 s. Before, that was 12, and 2 after 5 s. On `full-packed` about 65 have one, and most stay so until the drain ends.
 If that copy fails, its flows have no path, and their drops are counted. `min_copies: 2` prevents it.

@@ -2,22 +2,19 @@
 
 import string
 
-from tasuki.rollout import lost_copies, reconciler
+from tasuki.rollout import RoomJob, lost_copies, reconciler
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import progress
+from tests.rollout.test_time import delay_jobs
 
 
-def without_room(others: str = "x", **options) -> Scenario:
-    """Each of 17 deployments fills two switches. All but `a` have the segment `others`, and the options."""
+def without_room(stateful: str = "", **options) -> Scenario:
+    """Each of 17 deployments fills two switches. The `stateful` have a register. All but `a` get the options."""
     world = Scenario(small_clos(pods=5))
     switches = sorted(world.fabric.switches)
     for name, pair in zip(string.ascii_lowercase, zip(switches, switches[17:], strict=False), strict=False):
-        build = (
-            world.build(name, "x", blocks=9, pps=1)
-            if name == "a"
-            else world.build(name, others, blocks=9, pps=1, **options)
-        )
+        build = world.build(name, "xX"[name in stateful], blocks=9, pps=1, **(options if name != "a" else {}))
         world.acknowledge(name, build, world.propose(name, build, frozenset(switches) - set(pair)))
     world.settle()
     return world
@@ -59,7 +56,7 @@ def test_a_deployment_that_lacks_a_spare_can_still_change_its_entries():
 
 
 def test_no_registers_standby_is_displaced():
-    world = without_room("X")
+    world = without_room(stateful=string.ascii_lowercase[1:])
     corner_a(world)
     world.until(lambda: progress(world).state == "blocked", within_s=60)
     assert not lacking_a_spare(world)
@@ -84,3 +81,13 @@ def test_the_dry_run_names_who_would_lack_a_spare_and_the_fullest_links():
     corner_a(world)
     world.until(lambda: progress(world).state == "ready")
     assert set(forecast.degraded) == lacking_a_spare(world)
+
+
+def test_only_one_spare_at_a_time_gets_the_long_search_for_room():
+    world, searches = without_room(), []
+    delay_jobs(world, 60, lambda job: isinstance(job, RoomJob) and not searches.append(job))
+    drained = tuple(hosts(world, name)[1] for name in "adg")
+    world.change(intent.request_maintenance, "m", drained, "operator", allow_drops=False)
+    world.until(lambda: searches and all(world.deployment(name).stuck for name in "adg"))
+    world.wait(2)
+    assert len({job.chain.name for job in searches}) == 1

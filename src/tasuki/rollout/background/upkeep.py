@@ -208,8 +208,6 @@ class Upkeep:
         finally:  # Edits do not wait for the slow searches that follow.
             self._now().memory.lacking_room.pop(deployment.id, None)
         if isinstance(outcome, Refusal) and self._is_worth_insisting(deployment, move):
-            if not may_wait:  # Its tenant runs without the spare already, and should know why.
-                yield from _report_stuck(move.old, outcome)
             outcome = yield from self._insist(deployment, move, outcome)
         elif isinstance(outcome, Refusal) and deployment.is_stuck_on(move.old):
             # No other split was tried this time, so what was found against other splits still stands.
@@ -302,6 +300,8 @@ class Upkeep:
         hindrances, targets = self._now().hindrances(), _targets(self._now())
         self._first_refusals[deployment.id] = refusal
         try:
+            if self._is_one_of_many_spares(move):  # Its tenant does without it already, and should know why.
+                yield from _report_stuck(old, refusal)
             subject = subject_of(self._now().state, deployment, old)
             carved = yield from self._admission.fitter.fit_in_pieces(
                 subject, Compiled(old.build, {}), fit, refusal

@@ -13,7 +13,6 @@ A ride never holds up new routes, since a commit closes the generation without t
 the same remedy as ever, a new generation, and so has a ride that `needs_fresh_routes`.
 """
 
-from collections.abc import Collection
 from dataclasses import replace
 
 from msgspec import structs
@@ -139,8 +138,3 @@ def needs_fresh_routes(situation: Situation, generation: Generation) -> bool:
         deployment.serving
     )
     return bool(drained) and not is_flip_coming
-
-
-def present_hosts(hosts: Collection[tuple[str, ...]], generation: Generation) -> list[tuple[str, ...]]:
-    """Leave out of each segment's hosts those whose outage a generation rides out."""
-    return [tuple(host for host in row if host not in generation.absences) for row in hosts]

@@ -72,10 +72,15 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
 
 
 def _has_other_hosts(situation: Situation, current: Generation, release: Release) -> bool:
+    """Copies do not count whose outage it rides out, or that its next routes would keep off for a drain."""
     hosts = custody.usable_hosts(situation, current, release)
-    if not current.ride:
-        return hosts != current.hosts
-    return riding_out.present_hosts(hosts, current) != riding_out.present_hosts(current.hosts, current)
+    if hosts == current.hosts:
+        return False
+    away = drain_plan.to_keep_off(situation, current.deployment, release).union(current.absences)
+    usable, used = (
+        [[host for host in row if host not in away] for row in each] for each in (hosts, current.hosts)
+    )
+    return usable != used
 
 
 def _must_give_entries_back(situation: Situation, current: Generation) -> bool:
