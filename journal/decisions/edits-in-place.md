@@ -64,6 +64,11 @@ No packet was lost in the five runs that gave an account. The planned stop after
 
 **The median did not gain, and misses its target of 1.6 s.** An edit in place costs its own deployment a detour before the outage, of about 0.15 s, and a generation for its late copy.
 
+## An empty fabric
+
+`benchmarks.creep.scale --edits 30 --burst 0 --seed 5`, 1,200 switches, twice each in turn on a busy machine. Edits took a median of 1.09 s before and after. A drain of 80 took 2.5 and 2.3 s before, and 2.7 and 2.6 s after.
+The leader and the placers spent 4 to 15% more, but so did the routers in most rows, whose code is the same. So a small cost, such as the whole gate in each proposal, is neither shown nor ruled out.
+
 ## Not built
 
 - **Riding out the outage of an evicted host.** It would save that detour. But a rider's switch must come back with its segment, and nodes know no other case.

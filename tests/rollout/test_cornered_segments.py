@@ -10,7 +10,7 @@ from tests.rollout.test_time import delay_jobs
 
 
 def without_room(stateful: str = "", **options) -> Scenario:
-    """Each of 17 deployments fills two switches. The `stateful` have a register. All but `a` get the options."""
+    """Each of 17 deployments fills two switches. All but `a` get the options."""
     world = Scenario(small_clos(pods=5))
     switches = sorted(world.fabric.switches)
     for name, pair in zip(string.ascii_lowercase, zip(switches, switches[17:], strict=False), strict=False):
