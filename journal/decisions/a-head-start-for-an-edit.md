@@ -29,7 +29,7 @@ The machine was shared, and its speed varied by a factor of three. So these are 
 
 | change | gain | check |
 |---|---|---|
-| **A head start.** A second worker loads, verifies, lowers and prices the program as it was sent, and leaves that in its memo. | It hides the reading, the key changes and the leader's turns before the split. Not measured alone: see the runs below. | The same builds as without, also after a head start on another document. |
+| **A head start.** A second worker loads, verifies, lowers and prices the program as it was sent, and leaves that in its memo. | It hides the reading, the key changes and the leader's turns before the split. It was not measured alone. | The same builds as without, also after a head start on another document. |
 | A document's types go along with it. | 9% of an edit of the outside `kestrel`, whenever two workers shared it. | The same catalogs. |
 | **A link's conditions in native code.** One cut of a chain asks 4,000 to 9,000 questions. | Layouts fell from 16% of an edit of a chain to 7.5%. | Of 88 cuts, 85 have the same bits as before, and 3 have one fewer. |
 | A condition no longer depends on what was asked before it. | In 17 edits of chains, at least 3 of 35 changed segments had differed only in the order of their gates. | |
@@ -48,6 +48,28 @@ The machine was shared, and its speed varied by a factor of three. So these are 
 | a larger table | 3.6, 4.8 | 3.4, 3.8 |
 
 Those are two runs each, in turn, with the whole cluster on three busy cores. A run that misses the cache also preprocesses twice, which takes 0.1 s. The second time is for a file that is saved while p4c runs.
+
+## Old against new
+
+`python -m benchmarks.main_job` on 32 virtual EPYC cores with etcd: 54a1610b, and the same with these changes undone, three times in turn. No packet was lost. The host stole 489 and 185 core-seconds in the first pair, and the old code's first run timed out before its chains.
+
+| | old | new | target |
+|---|---|---|---|
+| `kestrel` at a new seed, 17 edits of tables: the median, s | 1.84, 1.70, 1.55 | 1.56, 1.49, 1.49 | |
+| the slowest, s | 2.68, 2.52, 2.41 | 2.48, 2.22, 2.16 | 1.3 |
+| the median read and split, ms | 185 + 452, 152 + 319, 138 + 299 | 130 + 245, 115 + 195, 120 + 221 | |
+| 44 edits at once, s | 9.6, 6.0, 6.0 | 12.0, 5.4, 5.9 | 2.5 |
+| 60 first deployments, s | 18.0, 11.3, 10.7 | 11.2, 10.3, 10.6 | 6 |
+| bytes at the end: the worst; the sum | 6; 252, 254, 254 | 6; 253, 249, 253 | |
+| `medium`'s 14 chains on that fabric, 24 edits of tables: the median, s | 1.85, 2.01 | 1.88, 1.78, 1.76 | 1.4 |
+| the slowest, s | 3.36, 3.22 | 2.92, 2.94, 2.94 | 2.5 |
+| bytes at the end: the worst; the sum | 35; 247, 249 | **35; 257, 257, 257** | |
+
+These chains are the ones that were profiled, and are shorter than `kestrel`'s. The burst and the first deployments gained nothing that stands out of the noise.
+
+**The chains' sum of bytes was 8 to 10 higher, and why is not proven.** Outside a cluster I could not make the new compiler carry more. With a fixed search, all 35 programs of the corpus and two workloads of chains get the same bytes.
+These 14 chains sum to 213 bytes under both compilers, and their edits to 372. But one of them has 33 bytes if its search without parking does not run in time, and 21 to 23 if it does.
+Both compilers find the 21 in the background, about when those runs end. So the likely cause is whether that split had landed. The new code reached the second search with less time than the old, and a rule that kept more time for it gained nothing.
 
 ## Why a head start, and not more memos
 
@@ -76,3 +98,8 @@ The search's clock is charged the time of the head start. So a search has as lon
 
 A draft must scan the JSON, walk, and write one or two segments: about 15 ms for `kestrel`, and 60 ms for a long chain. It takes five to ten times that. The rest is passes over the whole program in Python, at 10 to 60 µs a table.
 The slowest edits are those that fail to win a byte back, and run the walk six times over all segments. Those runs could go side by side on idle cores, if each no longer started from the last one's best.
+
+## What the fuzzers found
+
+Three of about 1,470 runs of `benchmarks.compiler.split_fuzz` failed, each also on the old code. An edit that had to search afresh crashed the compiler, which is fixed.
+A segment divided by zero on a stock `simple_switch`, which is a known issue. The third differed there by one in `parser_error`, for a frame that ends just before a `select`'s lookahead, whose length `simple_switch` does not check.
