@@ -58,3 +58,58 @@ Not built: a backbone that grows from the routes that exist. Each pod would open
 free 14 switches, and one failure would then hit every tenant. Draining a switch onto its bypasses, with no generation at all, would end the problem on `crowd`, but changes the forwarding protocol.
 
 On several machines two planes would send all traffic between pods through two machines. So each machine has a plane. A packet then changes machines 0.84 times, as before.
+
+## The prices in detail
+
+### Hosts
+
+Every switch has a price. Its unit is the hop, so that it can be weighed against a longer route. It rises with the deployments that would detour if the switch were
+reprogrammed, with how well connected it is, with how rare its model is, and, for an idle switch, as idle ones run out.
+A dynamic programme finds the chain with the least hops by traffic plus prices. Spare copies go near it, but
+on another machine and in another domain.
+
+Waiting has a price too: 40 hops for each second of an edit or a first version, and 4 for each second of a move, up to 60 hops. That keeps copies
+off models that are slow to reprogram, and off switches that would need a second wave.
+
+A failed attempt changes the next. Where `max_hops` binds, prices give way, the longest route is minimised,
+and a port that is still too far gets copies of its own. Traffic too large for one link gets several chains
+side by side. In both cases a segment may have more copies than `copies`.
+
+That takes some milliseconds. Where it finds nothing, a **thorough search** follows, for about a second, or four on
+1,200 switches. It chooses hosts and paths together, by branch and bound over a linear programme. Its effort is counted
+and not timed, so a busy machine gets the same answer.
+
+An edit keeps the copies of unchanged segments, unless no routes within the limits exist with them.
+Where old and new do not fit side by side, a copy `evicts` old ones, and may be `late`: loaded only after
+the flip. A switch is out while it is loaded, so two rules prevent deadlock, in any order of loading:
+
+- Every serving segment keeps two copies, or one on a switch that is not loaded before the flip.
+- Every new segment has two early copies, or one on a switch that takes no late copy.
+
+On switches with no free block, changed segments whose hosts form an odd ring cannot keep both rules. Such an
+edit is refused, though not as proven: one particular order of loading might serve.
+
+### The backbone and the pool
+
+The **pool** is the switches that no route crosses. An edit whose new copies all go there needs no detour, and is live after one outage and one generation.
+
+To keep a pool, a deployment's routes cross only its own hosts, its racks' uplinks, and the **backbone**. So a switch whose last copy retires is free again.
+The backbone follows from the fabric alone. On a Clos it is two planes, with eight spines of each. On more than two machines it has a plane for each machine, with fewer spines.
+A fabric has none if it has under 100 switches, or if the backbone would take over a quarter of them. A path leaves these switches if that is the only way to find room on links,
+to keep `max_hops` or to avoid a failure, or if it saves over four hops.
+
+These prices hold where there is a backbone, or where at least 48 switches hold and carry nothing:
+
+| who | pays, in hops |
+|---|---|
+| an edit, or a move for a drain | For 0.15 s of waiting wherever any route passes, and 3 for each other deployment that would detour, up to 18. |
+| a first version, or a placement in the background | Rent for each switch that it keeps out of the pool, which rises as a domain runs out of them. Spare copies pay most, so they go to uplinks. Copies that carry packets pay only if the demand is under 4% of a link. |
+| any placement | At least 8 for a switch that would have to wait for another wave. |
+
+A deployment with three edits in the last minute is **edited often**. The switches that hold only such deployments' segments, retired or not, are kept for them. Others pay as for a wait, and none is emptied.
+
+An edit's hosts are chosen first, by themselves. If they are all in the pool, their outage begins, and routes are sought meanwhile.
+Any placement prefers a free switch that already holds the segment, so an undo often reprograms nothing.
+
+With hundreds of small tenants there are more copies than switches, and the pool runs dry. An edit then takes the switches that the fewest others cross.
+[The journal](a-backbone-and-a-pool.md) has the figures.

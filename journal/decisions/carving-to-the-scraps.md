@@ -70,3 +70,22 @@ easy to beat, and each impossible edit was refused within 0.3 s. `tasuki place -
 - On the WAN the slowest edits were acknowledged at once, and then waited 11 to 19 s for their switches' turns to be reprogrammed.
 - With mixed models, an edit joins pieces to win back a byte, finds no room, and is carved again. Scraps that lack TCAM give many tiny pieces.
 - A large table that was repeated while the fabric was empty stays so until its tenant's edit is carved.
+
+## The rules in detail
+
+A fabric of 32 switches or more is **crowded** once under 30% of them are idle, or the first versions that wait would fill it. Segments that were
+cut for an empty switch fill only about three quarters of their hosts, so most of the free room is then in **scraps**.
+
+| what | on a crowded fabric |
+|---|---|
+| a new copy | It prefers the fullest switch that holds it, and leaves some memory in every stage. If the switch has the room but not in the right stages, its residents are **laid out again**, which costs no further outage. |
+| a first version | Its segments that would waste an idle switch are **carved**: cut into pieces of the size that the scraps have. That is taken if it adds at most one byte. Tables are repeated only where that saves a byte, and none that takes over half a switch. |
+| an edit, once 60% of some resource is taken too | It replaces its old copies **in place**: one before the flip, on a switch that can begin its outage at once, and the others after it. A changed segment then has one copy for two outages. It prefers idle switches, but takes only as many as it frees, and any beyond 8% of all. With `min_copies` above 1 it prefers free room. |
+| a segment that finds no room | It is carved, up to three times, before anyone else is moved. The other segments stay. There is no thorough search for want of memory. |
+| a drain | If it takes more copies than there are idle switches, it [goes ahead of the spares](../../docs/operating/capacity.md). For a spare that finds no room afterwards, other switches are freed as in the background. |
+| in the background | While under 8% of the switches are idle, the smallest segment that has its switches to itself is moved into scraps that hold it whole. That waits for 10 s without an edit. |
+
+An empty switch of a smaller model than the usual one counts as a scrap. Each piece costs its packets about two hops. A program that needs more memory than the other deployments leave in the whole fabric is refused
+before it is split, with the code `fabric_full`. The journal has the figures for [carving](carving-to-the-scraps.md) and for [edits in place](edits-in-place.md).
+
+An edit also keeps off *disturbed* switches: those of a deployment that is changing its routes, or already rides out an outage. That deployment would need a detour and a way back.

@@ -28,3 +28,30 @@ tests called that what it was, a promise narrowed to fit the fault, and the syst
 report and the next generation. That is a few seconds' worth, or more if the rack had been idle. My first version
 took a drained switch that was powered off for a failed one, and reported a loss in 8 of 1,000 seeds that had none. It
 now needs some node to have reported a dead link.
+
+## The rules in detail
+
+Endpoints count what enters and what is delivered, and every node counts what it drops. When a
+generation has closed, whatever is left of the sum of its nodes' `balance` was lost with a failed node,
+and is reported as `switch_failure`. This holds however many switches fail together.
+
+Most often the figure is known much sooner. A node counts, for each generation, what it sends to each neighbour less what
+it receives, and reports that as `severed` once the link is dead. The ends of a link that returns exchange those numbers, and report their sum. When every live end of every dead link has reported, the
+sum, with the silent nodes' last balances, is what the books will say. It is shown at once, with no step of the planner.
+Only a silent endpoint, or a link that one end still takes for alive, has to wait for the closing.
+
+A node counts in a file in `/dev/shm`, so its next process reports its *last counts*, as if they had only come late. If less than a quarter of the machine's memory is free there, as in most containers, the file has no name, and lasts only while the supervisor holds it.
+A node that is terminated also leaves them on its disk. The following bounds hold until then, and for good if the counts died with their machine.
+
+A killed endpoint's last report lacks the packets that entered since, whose deliveries elsewhere would
+cancel real losses. So both ends of an endpoint's links count what crosses them, as `admitted`. For each
+endpoint, whatever its switches received beyond what it reported sending is added to the remainder. If it
+has restarted, the books stay open until those switches have closed the generation, and only what they had
+confirmed by its last report counts as reported. If one of them failed with it, nobody knows what entered. All
+that has left elsewhere since its last report is then added, which is an upper bound. It is added once, however many endpoints and copiers are silent, and is at most what has ever come from the silent nodes.
+
+A node's counts for a deployment outlive its generations. So once the silent nodes have answered, `switch_failure` is *settled*: it becomes what
+went in and did not come out. Nothing is taken back if an endpoint or a copier has lost its counts.
+
+No neighbour has seen the packets that an endpoint buffers, and with no leader nobody reads its reports. So it leaves their number with its
+machine's supervisor, within 0.5 s of a change. After a crash its successor reports that note. The packets that no stored report had shown then count as `switch_failure`.

@@ -89,3 +89,52 @@ The order of shedding rests on time. A port's burst of one second is not marked,
 to 4 Mpps, the surplus of 1 Mpps passed for demand for 3 s. With a wait of 2 s, 272,000 packets within demand were shed. The wait is now 4 s. A smaller
 burst would be no cure, since a host that runs late sends just such a burst. But a machine that demand alone nearly fills can still take longer than
 that to drain what a surge left, and the busiest links' queues overflow after about a second.
+
+## The rules in detail
+
+### Demand and excess
+
+An endpoint measures each port against the sum of its rows of `demand`, in packets and in bytes, with a burst of
+one second and a slack of 2%. It goes by when the kernel received each datagram, so an endpoint that runs late marks no more. What is beyond either is **excess**, and carries a mark in its tag. A deployment with no `demand` has
+only excess. Excess is forwarded like any other packet and stays in order with the rest, but is dropped as
+`over_demand`
+
+- at a link that has used half of its credit and queue, since the other half is kept for traffic within demand;
+- at a segment, once excess has had 100 ms of processor time, until the switch has caught up with its links, or the segment with its packets;
+- at its endpoint, while a switch on its routes is overloaded, its deployment has a long queue for a link, or any node is
+  overloaded for want of a core.
+
+### Overload
+
+**The backlog of a slow way waits at its rack**, unrun, so that cores go only to packets that will be delivered. A lease's probe waits in the same sockets
+and for the same cores as its lane's packets. Once an answer is 0.5 s late, the lane has a **window**: its unanswered packets may be only as many as it has lately sent in 0.45 s, and 2,048 more.
+The rest wait in order, and the window is lifted a second after the last has left. So the heaviest lanes give way first, and a light one never does.
+
+| a lane with a backlog at its rack sheds | when |
+|---|---|
+| its excess | At once, unless the lane has lost its lease. If the rack's machine is full, every deployment's excess is limited too. |
+| its other new packets, as `fabric_overload` | The backlog is 2 s deep, and has for 4 s not shrunk fast enough to be gone in 20 s. It is then kept to about 0.1 s, until the lane has had no window for 4 s. |
+| the same, for as long as there is no room | The port has 128 MB waiting. |
+
+A probe does not see a link's own queue, a slow segment's deferred packets, or what waits beyond the last segment. Notices cover those. A node is overloaded when a socket has had more waiting than one read takes (256 KB) for 100 ms. It then sends a
+**notice**, a dozen times a second, to the endpoints of the deployments that take most of its time, and one that limits only
+excess to the others. A port's own socket limits only that port's deployment, and the socket for unknown VNIs limits nobody. If the node is getting
+less than three quarters of a core, any deployment's excess on that machine may be the cause. So it also tells its machine's supervisor, which
+passes that on to every endpoint. Such a notice limits only excess.
+
+While notices come, a limit on each of those deployments' ports falls by 8% every 100 ms. When they stop, the limit returns to just under the
+mean rate at which the port's packets were carried meanwhile. From there it rises, slowly at first. After 0.8 s with no notice at all, the limit on traffic within demand rises by half every 100 ms. A limit is lifted
+after two seconds of shedding nothing. Shed packets do not count as `entered`.
+
+| what is limited | when |
+|---|---|
+| excess | At once, and steeply if the queue stands for 400 ms. |
+| traffic within demand, as `fabric_overload` | The queue is 2 s deep, and has for 4 s not shrunk fast enough to be gone in 20 s. A sender judges what waits behind a full socket in the same way. Deferred packets need not be 2 s deep, and a port's own socket need only be behind for 4 s. |
+| all of a deployment's traffic, by 40% every 100 ms | The packets that a node holds for it, as in a slow flip, have filled three quarters of its room there. |
+
+A limit that is only for lack of memory rises by half every 100 ms once there is room again, unless memory is still short 4 s later.
+
+A node's stall counts as one of those 4 s, however long it is. So the backlog of a stall is worked off, at no cost but delay.
+
+Notices are UDP datagrams to the port number of a node's links, signed with the cluster's secret. A firewall
+between machines must let them through, or overload stands in queues until they overflow.

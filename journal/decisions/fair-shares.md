@@ -45,3 +45,31 @@ A flood by the operator, or by many tenants each below the threshold, is not que
 
 A ninth request under way was answered 429, so a script that fired twenty at once failed. They now wait their turn, up to
 1,024, and reads have their own queue so that a tenant can watch its own slow edit.
+
+## The rules in detail
+
+### Sharing a link
+
+A packet within demand is never dropped for want of credit: it waits. Each deployment has a queue of its own for each link, in which its
+packets and messages keep their order. A message that does not follow packets, such as a commit or a register's writes, passes a queue of 16 KB of them or more, so a flip does not wait for a backlog at each step. When the link is short, each first gets what is reserved for its demand there,
+then what is reserved for its backups, and then an equal part of the rest. So whatever a deployment sends over a link beyond its
+reservation uses only idle capacity, and delays only that deployment. That may be one large flow, traffic to other ports than it declared,
+the register writes of its excess, or a snapshot of its registers.
+
+| a deployment's queue | what is limited at its ports, and nobody else's |
+|---|---|
+| would take the link 0.5 s | its excess |
+| would take it 5 s, and has gone on growing for 4 s | the rest too, as `fabric_overload`, until it shrinks at half the link's rate or is back at 5 s |
+| would take it 5 s, and one port alone sends twice the link's rate into it | all of that port's traffic, at once, by 40% every 100 ms |
+| is among the longest, when over 128 MB wait for the link, and would grow to 224 MB in 0.75 s | all of it, by 40% every 100 ms |
+
+A drain of that link's switches waits for such a queue, and so may another tenant's edit that reprograms them. That is about 5 s under a lasting overload,
+and 7 s behind a flow of eight times the link's rate. What several ports send together cannot be told from the backlog of a stall, so its first 4 s are not limited. A queue that drains costs no packet within demand, however long it is. Only past 256 MB are the longest queue's newest packets
+dropped, as `link_overload`. That takes notices that are lost, or several full queues that empty into one link together.
+
+### Sharing a switch
+
+No processor time is reserved, since a program's worst case is far from its usual one. Instead, until the switch has caught up with its links,
+a segment runs for at most 25 ms more than 16 ns for each of its bytes, and for 100 ms at a time. Its further packets are **deferred**: they are held, in order, while other deployments' packets go on, and are run 25 ms at a time, one deployment after another. While the
+switch is behind with its links, deferred packets get half of its time at most. If their queue does not shrink, their own deployment gets notices. If they have not caught up
+while the switch's segments have run for 30 s in all, they are dropped as `hold_overflow`, since they would hold up every drain of that switch.

@@ -58,3 +58,42 @@ and the packet arrived on the healing. It was in flight behind the hop that fail
 
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.
+
+## The rules in detail
+
+### Order at a register
+
+A **lane** is one group of one `Ingress`, so all of a flow's packets in one generation share a lane. A packet with a register ahead has a **mark**: its generation, its lane, and its number
+in that lane. Links count marks, and do not carry them.
+
+A register keeps the highest mark of each lane and pass, and each port's newest generation. These travel with its cells, in every update and hand-over, and through a stop. A `Run` drops a packet with a lower
+mark, as `overtaken`, at the moment when it would run it. That alone keeps the order. The rest only saves packets from being dropped.
+
+The first segment gets frames as their hosts sent them, so it also remembers the last mark of at least 16,384 flows. It runs a packet with a lower mark if its own flow has not passed it.
+It knows only the packets that it has run itself, on their first pass. Flows do not travel with the cells.
+
+| when | what waits | for how long |
+|---|---|---|
+| a hop fails | Nothing. The group takes its backup. | |
+| a better hop returns | Nothing. A group with a register ahead keeps its backup, until that fails or new routes come. | |
+| that backup refuses | The group buffers, since the backup has earlier packets. | 1 s |
+| each of a switch's ways to a register is lost, refuses, or has been silent for 0.45 s | The switch refuses, so that packets wait at their ingress. | until one takes packets |
+| an owner's receipts are 0.3 s overdue beside a failure | It refuses too. | until a receipt comes |
+| an owner awaits its cells or a vote, and a neighbour has been silent for 0.45 s | The same. | until it runs packets or passes them on |
+| a generation resumes packets | The segment's other packets, until the resumed `Run` has closed its sources and run what they sent. | 2 s after the last came, for each pass, and until each live source has sent `flush` behind its packets |
+| a switch reports buffered packets that a pending generation does not resume | The commit. The leader lays that generation again. | |
+
+A repair also resumes in advance the groups whose hops the leader finds silent, and the `UNRUN` groups of earlier owners that have yet to get their cells.
+An owner that still holds its packets at the commit hands them to that `Resume`, and does not run them. So they are sorted with the older packets that the repair resumes.
+
+### Timers
+
+| timer | length | if it is too short |
+|---|---|---|
+| the fence time | 0.9 s | A slow neighbour's packets in flight are lost, and a holder turns to the arbiter sooner. |
+| a lease | 0.8 s, or two round trips | Packets wait at their rack. |
+| a receipt is overdue | 0.3 s, and twice the recent lag | Packets wait unrun instead of at the gate. |
+| patience for resumed packets, and for old routes that may never close | 2 s | Packets are dropped as `overtaken`, or reach their port late. |
+| patience of a barrier behind buffered packets, and for a backup that refuses | 1 s | Packets are late, or are dropped as `overtaken`. |
+| a firm refusal | 2 s | Packets are buffered further from their ingress. |
+| a dead end | 4 s | The same. |

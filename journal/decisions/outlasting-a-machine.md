@@ -54,3 +54,54 @@ came and went within seconds of every first version.
 
 A deployment with such a warning is placed again once for each change of what hinders it, and moves only if fewer failures would then stop it. Both placements are
 judged by the same router, so two cannot each look better than the other.
+
+## The rules in detail
+
+### Single failures
+
+A **risk group** is what one failure takes out: a switch, a domain, or a machine with all its switches and racks. The machines are
+those of the cluster file, so `tasuki place` knows only switches and domains. A machine or a domain that has every switch is no
+risk group, since nothing could outlast it. With `copies` above 1, each part of a deployment is kept clear of any one group:
+
+| part | where it goes |
+|---|---|
+| a spare copy | On another machine and in another domain than the segment's other copies, whatever that costs in hops. Only if that finds no placement, or if others must be moved to make room, may they share one. |
+| a standby | The copy that shares the least with the owner. |
+| an **arbiter** | A third switch with free SRAM for the cells, on the witness's route from owner to standby. No group should hold it together with a holder, or lie on both that route and the route of the writes. Each holder's half of the route avoids the other holder's groups. |
+| a bypass | Round the neighbour's machine, or else its domain, or else the neighbour alone. Where route entries are scarce, only round the neighbour. |
+
+Where no second route exists, the witness's route shares switches with the first, or goes out to a neighbour and back.
+An arbiter's cells are charged against what its pipeline leaves free. The switch checks that, and `tasuki switches` shows it. If no third switch has the SRAM, or the way to it
+lacks route entries, the register has no arbiter, and `single_failure` names both holders. It gets one once SRAM comes free.
+
+Where the fabric does not allow all this, the deployment is accepted, and the warning `single_failure` names each group that would stop it:
+
+```
+Flows of counter would stop if any one of these failed: domain pod1, machine b.
+```
+
+It is in `tasuki plan`, in the acknowledgement, and in the status, where it follows drains and failures. A group is named if its loss would leave
+a pair of ports in `demand` with no backup although both racks outlast it, or would keep both holders of a register from going on. On two machines one of
+them is always such a group for a register, since it has two of the three voters. A switch on a third machine mends that, if it has SRAM for the cells.
+The gate checks that no group with all of a segment's copies, or with all ways between its voters, goes unnamed.
+
+Copies that had to share a group move apart, by an ordinary rollout, once a switch returns, a deployment is deleted, or the fabric changes.
+A link between two machines counts as five hops when hosts are chosen, unless `max_hops` would be exceeded. Of equally short paths, the one with the fewest changes of machine is taken. A copy costs up to two hops more on a machine that forwards more than its share of the declared traffic.
+So a chain mostly runs on the machine of one of its racks.
+
+Each link keeps room for the most that the failure of one switch, domain or machine would shift onto it, in packets and in registers' writes.
+
+### Make before break
+
+With `copies` above 1, the routes that avoid a switch give each register a new standby, and the old one keeps its cells until the new one has them.
+Where no other copy of the segment is usable, a **cells-only standby** takes its place. That is any switch with enough free SRAM. It keeps the cells, gives
+receipts and votes, but runs no packets. So it needs no reprogramming, and an edit, a drain, garbage collection or an upgrade never has to wait for one.
+
+- If the owner then fails, no write is lost, but flows wait until a leader has handed the cells to a copy.
+- It is also preferred to a copy that shares the owner's machine or domain, if it does not share them itself.
+- Its cells are charged against what the switch's pipeline leaves free. A switch with no stages cannot serve. Its writes take only what all other loads leave of a link.
+- A wave is held back or divided if it would take the last switch that could keep the cells, or leave both holders on one machine or domain.
+- If no switch outside the owner's machine and domain can keep the cells, one of the deployment's racks does, if that is safer. If those all share a machine, so may any rack of another machine. There is then no arbiter, and the status's `single_failure` names the owner, that rack and the way to it.
+- If no second node can keep them, the register gets no owner. Its flows are stranded until one can, and `single_failure` says so.
+
+A placement reserves the route entries by which its flip hands registers over, and at least one more on each holder, for when a drain replaces the other.

@@ -79,3 +79,70 @@ and is not handed over while flows wait.
 **What it costs.** A drain may end one reprogramming later. An edit of that tenant flips only after the wait.
 Up to 10 s of a flow leave in one burst, for which no capacity is reserved, and share the node's 128 MB with other
 tenants' parked packets.
+
+## The rules in detail
+
+### Back pressure
+
+An entry that has lost the hops of all its groups, or the use of its registers, sends `refuse` to its sources, and takes that back when one returns. They buffer in its
+place, and may refuse in turn. They take no backup, which would overtake what is buffered. So packets wait as near their ingress as they can.
+A standby refuses as soon as its ways to the owner and the arbiter are both silent. A stream's relays tell it so by `silence`.
+A flip ends any refusal that is only for an overdue receipt, unless the new generation resumes the packets behind it.
+A last segment also refuses if its switch has lost every other switch, and it needs one for some port. After 2 s that refusal turns *soft*:
+its source heeds it only while another hop of the group does not refuse.
+If the segment has no registers and another copy, the source takes that hop instead of waiting.
+
+A group with no hop left may learn that one is gone for good: the neighbour answers a `recall` with `unbind`, or the generation is superseded. It sends `dead_end` back along
+the way that its packets came. Their `Ingress` then buffers for up to 4 s, so that after a cut has healed its packets are still there for the routes that it has missed.
+So does an `Ingress` with a register ahead that is woken by a commit which also names newer routes, if its endpoint lacks those.
+
+A group's new packets queue behind its buffered ones. A port's packets leave their endpoint in the order in which they came. A new `Ingress` keeps them in its
+**backlog** until no older one has any that wait for a link. What those have buffered then enters first, under the new version and with new marks.
+
+A register's `Run` for resumed packets gathers them, sorts them by their marks,
+and runs them before the generation's other packets.
+
+### Waiting for a route
+
+If a group has no route now, but will have one once the switches that are being reprogrammed, or are claimed for it, are
+back, the generation marks it as **waiting**. It then buffers its packets though it has no hops. A `Resume` can wait too,
+so the damaged generation still closes at once. The next generation follows when the route is there, or no longer will be.
+
+- A switch that flows may be waiting for returns to service before it is reprogrammed again.
+- They may need a switch that is being drained as well. So a drain that allows no drops does not end while flows wait.
+- A switch that is leaving cannot empty while it holds packets, so they wait only for switches already being loaded.
+- A generation is not `CLOSED` while it has buffered packets. Resuming moves them from its `balance` to the next one's.
+- Only the build that began on a packet may finish it. So a damaged generation is replaced, and has closed, before
+  the deployment flips to another build. Packets that a failure catches in the flip itself are dropped as `switch_failure`.
+- A link that broke between two live nodes is in hold-down until both ends report it restored, or have had a `ping` answered and 5 s
+  have passed, or 0.5 s while packets are buffered or a flow is stranded. A group that needs it waits. While its pings fail it is **dead**, and
+  a switch with two dead links probes all of its own. A domain with two broken links to others has all such links probed.
+
+A group also waits if it would have a route once **silent switches** woke, or dead links healed. A switch whose
+supervisor says that it has no process is dead, and not silent. Such a wait holds back no flip and no drain.
+
+The routes that drain a switch **relocate** the packets that would go on waiting there, by `Forward` entries of their own. Packets for a silent rack go to another of its switches,
+and keep their turn at the port. If there is none, or they await anything else, they go to a neighbour and wait there for a route. A `waited` message carries their age ahead of them, so relocation gains them no time.
+They stay, and hold the drain back until they are swept, only if no such switch has route entries to spare.
+
+A rack that was told to drop a port's packets buffers them instead once it has lost its controller, since it would not hear of a new path.
+
+### Sweeps
+
+No packet expires in a buffer by itself, so with no leader nothing expires. A buffered packet is dropped, as `no_path`, in three cases:
+
+- It is relocated to await a rack, and has been buffered for 14 s.
+- Its deployment has filled 128 MB, or four fifths of what the others leave of 160 MB.
+- The leader orders a **sweep**. A sweep drops only the packets that the node has buffered for 14 s, by its own clock, and that the sweep before it found there. So no order, however late or mistaken, costs a younger packet, or one that came while it was on its way.
+
+The leader orders a node's next sweep only once the node has reported the last. It then waits as long as that took, up to 10 s, so that routes come first when controllers return.
+
+Passing to a `Resume` that also waits on that node gains them no time.
+
+| the packets | sweeps |
+|---|---|
+| wait for silent nodes or dead links | Every 1.5 s, from 10 s after this leader first saw them, or at once where they were relocated. If their deployment is deleted, they are all dropped at once. |
+| wait for anything else | The same, but the second sweep comes 20 s after this leader first saw them, and none while routes are on their way. |
+| are on a node out of the leader's reach | None. If one leader has missed the node for 15 s, its next routes order it to drop what it has buffered for over 14 s. |
+
+A superseded `Ingress` whose port has left the endpoint counts what arrives as `no_path`, until it is removed, or a config gives its VNI to another deployment.

@@ -76,3 +76,32 @@ The runs after the change shared their cores with a test suite. In the last two 
 | Be patient whenever the machine answers, as at first | A hang or a cut of TCP would take 7.2 s again, and a starved supervisor would still look like a cut. |
 | Make the datagrams large | It adds to a full queue, and says nothing of a session that is still backing off. |
 | **Greet on a new connection** | Chosen. It costs one connection for each silence. A node that is paused while its supervisor is silent too is now fenced after 7.2 s, and not 0.9 s. |
+
+## The rules in detail
+
+A node sends packets only on a link that it has heard from lately. Otherwise it probes the link, and holds the packets. If the silence outlasts the **fence time**,
+the node ends the session, and the held packets take the backups. So a slow neighbour costs delay and not loss. Silence counts only while the node that judges it is running.
+
+The fence time depends on the neighbour's machine, whose supervisor answers a **process probe** with the state of each process.
+A silent neighbour on another machine is also **greeted**, on a new connection.
+
+| the neighbour | fence time |
+|---|---|
+| is stopped | 0.9 s |
+| waits for a core | up to 54 s |
+| is on another machine whose process probe answers, but some answer of the last 10 s was lost or took over 0.1 s. The network is full. | 7.2 s |
+| answers the greeting. Its session waits for TCP to send a lost segment again. | 7.2 s |
+| has a kernel that takes the greeting, and a silent process probe. Its whole machine is short of cores. | 7.2 s |
+| is none of these, by the answers of the last 3 s | 0.9 s, or 3.6 s if the judging node's own machine is full |
+
+A dial gets three fence times. If the far kernel does not even answer it, it gets 0.9 s, or 1.8 s on a full machine.
+
+Idle links need no heartbeats. An idle link is probed only if it has an open `watched` edge, an open edge of a superseded generation, a hop that refuses, or a `bind` still to come.
+The leader may also name a link that is in hold-down, or that leads to a node out of its reach. Such a link gets a `ping` until that is answered.
+
+When a node wakes from a pause:
+
+- It discards the unread data of any session that has ended.
+- If one neighbour has fenced it, it ends all its sessions, so that what the others hold for it takes their backups too. A neighbour that fences says so in the session's
+  last bytes. A neighbour that was reprogrammed or crashed says nothing, and costs the node only that link.
+- It probes again before it sends its backlog, since what came during the pause is no sign that the sender still runs.

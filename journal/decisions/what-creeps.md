@@ -110,3 +110,20 @@ On `medium`, with 48 edits and both versions running side by side once, the slow
 The test for shorter routes drained a whole pod, and hung. The copies moved out of the pod while the pod's ways out
 were granted, so the new copies could never take over, and the rack's last switch waited for them for ever. It is now
 reported as blocked (09226c5).
+
+## The rules in detail
+
+A retired segment takes no room, but stays until its switch is next reprogrammed. So a switch that holds only such
+segments is a little cheaper than an empty one. Beyond the newest twelve, the planner empties two beside each wave that
+has begun to load a new release, and up to 0.5% of the fabric when many have gathered. It never starts that at rest, nor while over 1% of the
+switches are being drained or failed in the last 10 s. A switch that routes cross is drained first, like any other. That
+is done only while such switches are over 4% of those that hold anything, and not to a deployment that is on a detour or rolling out.
+A drain that names such a switch, or a copy that must have it, waits for that reprogramming.
+
+Edits and repairs lengthen routes, and use up the pool. So every 2.5 s, one deployment that has rested for 20 s is placed afresh on trial (`loosely`), most often one with much traffic on long routes.
+Its copies move, by an ordinary rollout, if that saves 15% and 1.5 hops. While the pool has under a quarter of all switches, each switch that the move frees counts as 0.8 hops.
+This waits while a switch is under maintenance, and on a fabric with no backbone while any is being reprogrammed.
+A better split is applied in the same way. [The journal](what-creeps.md) has the figures.
+
+All this work has **budgets**, counted in the generations that its detours take: two a second for better splits, one a second for shorter routes, and one in 10 s
+for emptying switches. Better splits and shorter routes also stand back while four edits are on their way, or packets are being shed. Above 300,000 packets a second, those two get a quarter of their budgets and searchers.

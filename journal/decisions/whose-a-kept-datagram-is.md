@@ -29,3 +29,19 @@ cannot tell that case from one in which the VNI is still the last owner's.
 **Afterwards: the VNI is not free at that rack until the rack has heard.** The objection in the last row was wrong. The wait need cover only that VNI at that rack, where a dead machine serves nobody.
 The tenant takes another VNI there, or the same VNI elsewhere. Nothing new is stored, since the last user's closed generation already stays until each of its racks has reported.
 Refusing every transfer at a silent rack would be simpler still. It was not built, since it turns down edits that are safe: the rack may have released the VNI long before it fell silent.
+
+## The rules in detail
+
+An endpoint that has restarted, or wakes from a pause, reads its sockets before it hears of its ports. So it keeps up to 128 MB of datagrams
+on unknown VNIs: all until its first config, for 20 s those whose VNI the config names, and others for 2 s, while it has under 16 MB. They enter when their
+port opens, and what is beyond 3 s of its demand is excess. Those that expire or find no room are the tenant's `no_path` if a config or a later invitation names their VNI, and otherwise `unknown_vni`.
+After a crash it takes its ports' sockets and the rules for senders from a note that it had posted with its supervisor.
+If a VNI's rule for senders has changed since they came, they are counted and never enter.
+Those that are there before their port is even committed were sent to nobody, and are `unknown_vni`.
+
+A VNI changes hands only at a rack that has confirmed its release, or whose supervisor has reported it dead. An edit that asks for it sooner waits 10 s, and is then answered with 503.
+The operator's word that a machine is off confirms nothing. Only a restore gives a VNI back without asking, and the port is not live until its rack has heard.
+
+A deployment gets no datagram that came while its VNI was another's. The leader stores who last had each VNI at each rack, and a new owner makes a **transfer**.
+Configs and invitations repeat it until the rack confirms it. The rack then empties its sockets, and counts all that has come on the VNI as `unknown_vni`,
+since it may be either owner's. The version is not live while a silent rack has yet to hear. A VNI's first owner at a rack gets all that a silent rack has kept.
