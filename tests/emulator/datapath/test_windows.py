@@ -9,6 +9,7 @@ from tasuki.emulator.datapath import Rate, native_datapath
 from tasuki.emulator.engine import send_datagrams
 from tasuki.forwarding.leases import WHOLE_PROBE, PortLeases
 from tasuki.forwarding.packets import Event, Exit, IngressRule, record, vxlan_header
+from tasuki.forwarding.room import MOST_BUFFERED_BYTES
 from tests.emulator.datapath.test_datapath import NEXT_TAG, NO_LIMIT, OUT, VNI, Bench
 from tests.support.waiting import PATIENCE_S
 
@@ -47,10 +48,21 @@ class Rack(Bench):
     def answer_until_empty(self):
         deadline_s = time.monotonic() + PATIENCE_S
         while self.loop.held(VNI) and time.monotonic() < deadline_s:
-            if (sent_s := self.leases.start_probe(0)) is not None:
-                self.leases.grant(0, sent_s, WHOLE_PROBE)
+            self.answer()
             time.sleep(0.01)
             self.collect()
+
+    def answer(self):
+        if (sent_s := self.leases.start_probe(0)) is not None:
+            self.leases.grant(0, sent_s, WHOLE_PROBE)
+
+    def fill_the_hold(self):
+        for frame_bytes, most_packets in ((1400, MOST_BUFFERED_BYTES // 1400), (14, BURST)):
+            self.loop.enter(record(0, vxlan_header(VNI) + bytes(frame_bytes)) * most_packets)
+        assert self.without_a_path()
+
+    def without_a_path(self):
+        return sum(count for _, event, count in self.loop.take_counts() if event == Event.NO_PATH)
 
     def shed(self):
         """By class."""
@@ -108,6 +120,34 @@ def test_excess_waits_like_any_packet_while_its_lane_has_no_lease(rack):
     rack.leases.ends[0] = 0
     rack.offer(10 * BURST)
     assert (rack.shed(), rack.loop.held(VNI)) == ((0, 0), {0: 10 * BURST})
+
+
+def test_a_full_hold_is_an_overload_if_late_answers_come_although_the_lease_has_lapsed(rack):
+    rack.fall_behind()
+    rack.offer(10 * BURST)
+    rack.answer()
+    rack.leases.ends[0] = 0
+    rack.fill_the_hold()
+    rack.offer(BURST)
+    assert (rack.shed(), rack.without_a_path()) == ((BURST, 0), 0)
+
+
+def test_a_full_hold_is_a_lack_of_a_path_if_no_answer_comes(rack):
+    rack.fall_behind()
+    rack.offer(10 * BURST)
+    rack.leases.ends[0] = 0
+    rack.fill_the_hold()
+    rack.offer(BURST)
+    assert (rack.shed(), rack.without_a_path()) == ((0, 0), BURST)
+
+
+@pytest.mark.xfail(strict=True, reason="A backlog that has entered can only be dropped as no_path.")
+def test_a_flips_backlog_that_finds_no_room_has_a_path_while_its_lane_has_a_lease(rack):
+    rack.fall_behind()
+    rack.loop.enter(
+        record(0, vxlan_header(VNI) + bytes(1400)) * (MOST_BUFFERED_BYTES // 1400 + SPARE_PACKETS)
+    )
+    assert rack.without_a_path() == 0
 
 
 def test_a_new_generation_does_not_open_a_full_window(rack):

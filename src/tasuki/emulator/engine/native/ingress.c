@@ -49,13 +49,15 @@ static bool has_room(Loop *self, i64 key, i64 size_bytes) {
     return size_bytes <= TAKEN_FOR_EACH_FREE_BYTE * free_bytes;
 }
 
-/* While a lane has a lease, it is its way that is too slow. Without one, a packet is lost only for lack of a path. */
+/* For a packet that would be held. One that finds no room is lost for lack of a path only if its lane has no sign of one. */
 static bool must_shed(Loop *self, Rule *rule, Exit *exit, LaneHold *hold, Frame frame, u16 excess) {
     Window *window = window_of(rule, exit->group);
-    if (!window || !is_ample_backlog(window, self->now_s, held_packets(hold)))
+    if (!window)
         return false;
-    return window->is_overloaded ||
-           (has_a_lease(self, rule, exit) && (excess || !has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length)));
+    const bool is_granted = has_a_lease(self, rule, exit);
+    if (hold && is_ample_backlog(window, self->now_s, held_packets(hold)) && (window->is_overloaded || (is_granted && excess)))
+        return true;
+    return (is_granted || has_a_slow_way(window, self->now_s)) && !has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length);
 }
 
 static void hold_packet(Loop *self, Rule *rule, Exit *exit, Frame frame, Label label) {
@@ -177,13 +179,14 @@ static inline bool enter_lane(Loop *self, Rule *rule, Frame frame, u16 excess, b
     const bool is_leased = needs_a_lease(rule, exit);
     LaneHold *hold = is_leased ? find_hold(self, rule->key, group) : NULL;
     Window *window = is_leased ? reviewed_window(self, rule, group, hold) : NULL;
-    if (may_shed && hold && must_shed(self, rule, exit, hold, frame, excess))
+    const bool must_wait = hold || (is_leased && !has_a_lease(self, rule, exit)) || (window && !room_in_window(window, self->now_s));
+    if (may_shed && must_wait && must_shed(self, rule, exit, hold, frame, excess))
         return false;
     count_entry(self, rule);
     if ((i64)frame.length > rule->large_bytes)
         put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, (Label){0});
     const Label label = {.excess = excess, .mark = next_mark(rule, group)};
-    if (hold || (is_leased && !has_a_lease(self, rule, exit)) || (window && !room_in_window(window, self->now_s))) {
+    if (must_wait) {
         hold_packet(self, rule, exit, frame, label);
         return true;
     }

@@ -6,6 +6,8 @@
 static const double LATE_S = 0.5, IN_FORCE_FOR_S = 1;
 /* A lane on a full machine catches up now and then. It must not gather a long backlog again each time. */
 static const double OVERLOADED_FOR_S = 4;
+/* A way that has answered late is taken to be slow, and not gone, for this long. */
+static const double SLOW_FOR_S = 4;
 static const double WINDOW_S = 0.45, SPARE_PACKETS = 2048;
 /* Each answer has this weight in the rate, however long it took. So one stall shrinks a window only a little. */
 static const double ANSWER_WEIGHT = 0.3;
@@ -33,8 +35,11 @@ static void take_answer(Window *self, double answered_s) {
 }
 
 void review_window(Window *self, const LaneProbes *probes, double now_s, bool has_held_packets) {
-    if (probes->answered_s > self->answered_s)
+    if (probes->answered_s > self->answered_s) {
         take_answer(self, probes->answered_s);
+        if (is_in_force(self, now_s))
+            self->slow_until = now_s + SLOW_FOR_S;
+    }
     self->is_overloaded &= now_s < self->in_force_until + OVERLOADED_FOR_S;
     if ((is_in_force(self, now_s) && has_held_packets) || (self->flight_count && now_s > flight(self, 0)->last_s + LATE_S))
         self->in_force_until = now_s + IN_FORCE_FOR_S;
@@ -58,6 +63,10 @@ double release_due_at(const Window *self, double now_s) {
 
 bool is_ample_backlog(const Window *self, double now_s, u64 held_packets) {
     return is_in_force(self, now_s) && held_packets >= STEP_SHARE * size_of(self);
+}
+
+bool has_a_slow_way(const Window *self, double now_s) {
+    return now_s < self->slow_until;
 }
 
 void note_sent(Window *self, const LaneProbes *probes, double now_s, u64 packets) {

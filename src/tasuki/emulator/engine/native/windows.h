@@ -31,7 +31,7 @@ typedef struct {
     Flight flights[MOST_FLIGHTS]; /* those with no answer yet, from the oldest at `first_flight` */
     u32 first_flight, flight_count;
     double answered_s, pps;
-    double in_force_until, next_release_s;
+    double in_force_until, next_release_s, slow_until;
     bool is_overloaded; /* Python sets it. It ends a few seconds after the window was last in force. */
 } Window;
 
@@ -45,5 +45,7 @@ u64 room_for_release(const Window *, double now_s);
 double release_due_at(const Window *, double now_s);
 /* Whether a hold of so many packets is enough to keep the way busy. */
 bool is_ample_backlog(const Window *, double now_s, u64 held_packets);
+/* Whether an answer has lately come while the window was in force. The lane then has a way, even if its lease has lapsed. */
+bool has_a_slow_way(const Window *, double now_s);
 void note_sent(Window *, const LaneProbes *, double now_s, u64 packets);
 void note_released(Window *, const LaneProbes *, double now_s, u64 packets);
