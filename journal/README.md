@@ -269,6 +269,7 @@ One that is *superseded in part* says at its top by what.
 - [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
 - [Faults aimed at rides and rings](runs/faults-aimed-at-rides.md)
 - [State and counts under stress](runs/state-and-counts-under-stress.md)
+- [A short check on starved cores](runs/a-short-check-on-starved-cores.md)
 
 ## Bugs
 

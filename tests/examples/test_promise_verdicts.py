@@ -275,6 +275,27 @@ def test_a_controllers_write_may_not_wait_until_a_silent_machine_is_given_up():
     assert entries.writes_end(Evidence(record)).breaches
 
 
+@pytest.mark.parametrize(
+    ("flipped_at", "revision", "is_allowed"), [(28, 3, True), (28, 4, False), (24, 2, True), (24, 3, False)]
+)
+def test_an_edit_after_a_resume_may_take_a_revision_only_if_it_overtakes_the_held_version(
+    flipped_at, revision, is_allowed
+):
+    record = with_one_write_to(CONTROLLED, faultless_record(), answer={})
+    record.notes["hold"].append({"name": CONTROLLED, "at": 20, "until": 23})
+    edit = record.notes["write"][0] | {"name": CONTROLLED, "action": "edit", "doubts": 0}
+    for version, began in ((2, 21), (3, 25)):
+        record.notes["write"].append(
+            edit | {"began": began, "ended": began + 1, "answer": {"version": version}}
+        )
+    record.notes["event"].append(
+        {"what": "flipped", "deployment": CONTROLLED, "version": 2, "at_s": flipped_at}
+    )
+    read = {"name": CONTROLLED, "writes": 1, "revision": revision, "are_the_last_written": True, "at": 31}
+    record.notes["entries"].append(read)
+    assert bool(entries.writes_last(Evidence(record)).breaches) != is_allowed
+
+
 @pytest.mark.parametrize(("revision", "is_allowed"), [(4, False), (5, True), (6, True)])
 def test_a_read_of_sharded_entries_has_at_least_the_last_writes_revision(revision, is_allowed):
     record = with_one_write_to(SHARDED, faultless_record(), answer={"revision": 5})

@@ -62,17 +62,23 @@ def _taken_by_edits(seen: Evidence, name: str, until: float) -> float:
     """The most revisions that edits can have taken by then.
 
     Each attempt may take one if it changes its file's rows, as only those of `SHARDED` do, or if it is made
-    behind a pause, where it writes the rows that serve again.
+    behind a pause, where it writes the rows that serve again. So does one that overtakes such a version
+    between the resume and its flip.
     """
     if name == SHARDED:
         return math.inf
     holds = [hold for hold in seen.record.notes["hold"] if hold["name"] == name]
-    return sum(
-        1 + edit.get("doubts", 0)
-        for edit in seen.record.notes["write"]
-        if edit["name"] == name and edit["action"] == "edit" and edit["began"] < until
-        if any(hold["at"] < edit["ended"] and edit["began"] < hold["until"] for hold in holds)
-    )
+    flips = [e for e in seen.record.notes["event"] if (e["what"], e["deployment"]) == ("flipped", name)]
+    taken, held_until = 0, -math.inf
+    for edit in seen.record.notes["write"]:
+        if edit["name"] != name or edit["action"] != "edit" or edit["began"] >= until:
+            continue
+        is_paused = any(hold["at"] < edit["ended"] and edit["began"] < hold["until"] for hold in holds)
+        if is_paused or edit["began"] < held_until:
+            taken += 1 + edit.get("doubts", 0)
+            if version := edit["answer"].get("version"):
+                held_until = min((e["at_s"] for e in flips if e["version"] >= version), default=math.inf)
+    return taken
 
 
 def _is_numbered(seen: Evidence, name: str, revision: int, writes: int, at: float) -> bool:
