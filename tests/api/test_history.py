@@ -1,5 +1,6 @@
 """Versions that are kept, their source, and deployments that come back."""
 
+import asyncio
 import itertools
 import json
 import os
@@ -12,9 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from tasuki.client import Client
+from tasuki.control.leading.parcels import Parcel, parcel_of
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.inputs.sources import read_sources
 from tasuki.p4c import has_p4c
@@ -23,6 +26,7 @@ from tasuki.rollout import Situation, State
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Deleted, Remains
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.wishes import trash
+from tasuki.store import read_backup
 from tests.api.test_entries import LAST, chain, row
 from tests.support.cluster import FABRIC, body, deployment, running_rig
 from tests.support.waiting import eventually
@@ -36,6 +40,12 @@ def numbers(client, name="app"):
 
 def rows(client, name="app"):
     return client.entries(name).table_entries
+
+
+def written(client) -> dict[int, int]:
+    found = (each for each in rows(client) if each["table"] == LAST and "match" in each)
+    pairs = ((each["match"]["key"], each["action_params"]["to"]) for each in found)
+    return {key: to for key, to in pairs if 100 < key < 200}
 
 
 def test_a_deployment_keeps_as_many_versions_as_it_is_told(app, command):
@@ -203,11 +213,6 @@ def test_the_trash_is_bounded_for_each_owner_and_emptied_after_a_day():
 def test_an_undo_takes_a_backups_rows_out_again_but_for_those_written_since(
     app, command, tmp_path, is_edited_since
 ):
-    def written() -> dict[int, int]:
-        found = (each for each in rows(app.client) if each["table"] == LAST and "match" in each)
-        pairs = ((each["match"]["key"], each["action_params"]["to"]) for each in found)
-        return {key: to for key, to in pairs if 100 < key < 200}
-
     client, backup = app.client, tmp_path / "backup"
     client.write("app", insert=[row(LAST, key, 1) for key in (101, 102, 103, 104, 105)])
     command(f"store backup {backup}")
@@ -215,13 +220,34 @@ def test_an_undo_takes_a_backups_rows_out_again_but_for_those_written_since(
     client.write("app", insert=[row(LAST, 106, 9)])
     command(f"store restore {backup} --only app --yes")
     client.wait_until_live("app", 2)
-    assert written() == dict.fromkeys((101, 102, 103, 104, 105), 1)
+    assert written(client) == dict.fromkeys((101, 102, 103, 104, 105), 1)
     client.write("app", modify=[row(LAST, 104, 7)], insert=[row(LAST, 107, 7)])
     if is_edited_since:
         app.edit(mark=8, size=65)
 
     client.wait_until_live("app", client.restore("app", 1).version)
-    assert written() == {101: 9, 103: 1, 104: 7, 105: 1, 106: 9, 107: 7}
+    assert written(client) == {101: 9, 103: 1, 104: 7, 105: 1, 106: 9, 107: 7}
+
+
+@pytest.mark.parametrize("then", ["restores again", "replaces the entries"])
+def test_an_undo_takes_a_backups_rows_for_no_writes_although_a_later_version_set_them_aside(
+    app, command, tmp_path, then
+):
+    client, backup = app.client, tmp_path / "backup"
+    client.write("app", insert=[row(LAST, key, 1) for key in (101, 102, 103, 104)])
+    command(f"store backup {backup}")
+    client.write("app", modify=[row(LAST, 101, 9)], delete=[row(LAST, 102)], insert=[row(LAST, 106, 9)])
+    command(f"store restore {backup} --only app --yes")
+    client.wait_until_live("app", 2)
+    client.write("app", modify=[row(LAST, 104, 7)], insert=[row(LAST, 107, 7)])
+    if then == "restores again":
+        command(f"store restore {backup} --only app --yes")
+    else:
+        client.apply("app", app.body(mark=8, keep_entries=False))
+    client.wait_until_live("app", 3)
+
+    client.wait_until_live("app", client.restore("app", 1).version)
+    assert written(client) == {101: 9, 103: 1, 104: 7, 106: 9, 107: 7}
 
 
 def test_one_deployment_is_restored_from_a_backup_and_no_other_is_touched(app, command, tmp_path):
@@ -249,6 +275,66 @@ def test_one_deployment_is_restored_from_a_backup_and_no_other_is_touched(app, c
     command(f"store restore {backup} --only app --yes")
     client.wait_until_live("app", 1)
     assert (rows(client), app.answer_to(5)) == (saved, 55)
+
+
+def test_a_restore_leaves_a_pause_that_was_asked_for(app, command, tmp_path):
+    client, backup = app.client, tmp_path / "backup"
+    client.write("app", insert=chain(5, 55))
+    command(f"store backup {backup}")
+    app.edit(mark=8)
+    command("rollout pause app")
+
+    for version in (3, 4):
+        assert "stays paused" in command(f"store restore {backup} --only app --yes")
+        status = client.deployment("app")
+        assert (status.state, status.version, status.live_version) == ("paused", version, 2)
+
+    command("rollout resume app")
+    client.wait_until_live("app", 4)
+    assert app.answer_to(5) == 55
+    assert "stays paused" not in command(f"store restore {backup} --only app --yes")
+    client.wait_until_live("app", 5)
+
+
+def cut_a_restore_short(app, command, tmp_path) -> Path:
+    """Send a backup's 70 rows with a program that has room for fewer. Return that backup."""
+
+    def parcel_in(backup: Path) -> Parcel:
+        command(f"store backup {backup}")
+        return asyncio.run(parcel_of(read_backup(backup), "app"))
+
+    small, keys = parcel_in(tmp_path / "small"), range(101, 171)
+    app.edit(size=128)
+    app.client.write("app", insert=[row(LAST, key, 1) for key in keys])
+    whole = parcel_in(backup := tmp_path / "backup")
+    app.client.write("app", delete=[row(LAST, key) for key in keys])
+    remains, blobs = replace(whole.remains, document=small.remains.document), {**small.blobs, **whole.blobs}
+    mixed = Parcel(remains, {each: blobs[each] for each in remains.blobs})
+    with pytest.raises(ConflictError, match="cannot be written again"):
+        app.client.restore_from_backup("app", msgspec.json.encode(mixed))
+    assert app.client.deployment("app").state == "paused"
+    return backup
+
+
+def test_a_restore_that_was_cut_short_cannot_be_undone_until_its_repeat_has_finished_it(
+    app, command, tmp_path
+):
+    client, backup = app.client, cut_a_restore_short(app, command, tmp_path)
+    with pytest.raises(ConflictError, match="not live yet"):
+        client.restore("app", 2)
+
+    assert "stays paused" not in command(f"store restore {backup} --only app --yes")
+    client.wait_until_live("app", 4)
+    assert len(written(client)) == 70
+    client.wait_until_live("app", client.restore("app", 2).version)
+    assert len(written(client)) == 0
+
+
+def test_a_pause_that_is_asked_for_after_a_restore_was_cut_short_outlasts_its_repeat(app, command, tmp_path):
+    backup = cut_a_restore_short(app, command, tmp_path)
+    command("rollout pause app")
+    assert "stays paused" in command(f"store restore {backup} --only app --yes")
+    assert (app.client.deployment("app").state, len(written(app.client))) == ("paused", 70)
 
 
 @pytest.mark.parametrize("wrong", [{}, {"remains": {"version": 1, "document": "0"}, "blobs": {"0": ""}}])

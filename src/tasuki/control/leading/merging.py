@@ -37,7 +37,7 @@ from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
 from tasuki.entries.merging import ranks_in, writes_in
-from tasuki.entries.merging.reviving import still_from_backups, still_revived
+from tasuki.entries.merging.reviving import still_from_backups, still_revived, withdraw_rows_of_backups
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, version_key
@@ -429,6 +429,7 @@ class Merging:
                 edit, revived=revived, spared=held.spared, completed=held.completed, filled=held.filled
             )
         if backups := await self._backups_undone(undone):
+            await in_steps(withdraw_rows_of_backups(set_aside))
             rows = await in_steps(still_from_backups(backups, await self._entries_of(self._origin)))
             joined = {space: {**edit.revived.get(space, {}), **each} for space, each in rows.items()}
             edit = replace(edit, revived={**edit.revived, **joined})
@@ -453,8 +454,9 @@ class Merging:
 
         if await backups_in(self._set_aside_after(self._origin, through=self.known.version)):
             raise ConflictError(
-                f"A restore of {self.known.name} from a backup is unfinished, and has written to the version"
-                " that serves. Run the restore again, or resume the rollout. Then it can be undone."
+                f"A restore of {self.known.name} from a backup is not live yet, and has written to the"
+                " version that serves. If it was cut short, run it again. Once the rollout is resumed and it"
+                " is live, it can be undone."
             )
         return await backups_in(undone)
 

@@ -16,7 +16,7 @@ withdraws them likewise.
 import contextlib
 import dataclasses
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 
 from tasuki.entries import items
 from tasuki.entries.comparing import Differences, file_rows, written_rows
@@ -62,22 +62,49 @@ def still_revived(noted: Noted, held: Serving, serving: Serving) -> Steps[dict[S
 
 def still_from_backups(backups: Iterable[SetAside], latest: Serving) -> Steps[dict[Space, Differences]]:
     """Return the rows of the `latest` version that are still as the restores of these backups wrote them."""
-    schema, found, step = latest.catalog.schema, dict[Space, Differences](), items.Step(ITEMS_IN_A_STEP)
+    schema, found = latest.catalog.schema, dict[Space, Differences]()
     for backup in backups:
-        follower = Follower(backup.schema, schema)
         for space in filter(schema.can_hold, backup.writes):
             present = yield from rows_in(latest.contents.spaces, schema, space)
-            for key, row in backup.writes[space].items():
-                if step.is_full_after(row.body if row else None):
-                    yield
-                with contextlib.suppress(CannotFollowError):
-                    new_key = follower.key(space, key, present)
-                    followed = row and Row(
-                        0, follower.body(space, key, row.body), follower.rates(space, row.rates)
-                    )
-                    if are_alike(followed, present.get(new_key)):
-                        found.setdefault(space, {})[new_key] = present.get(new_key)
+            for key in (yield from _keys_as_in(backup, space, schema, present)):
+                found.setdefault(space, {})[key] = present.get(key)
     return found
+
+
+def withdraw_rows_of_backups(undone: Sequence[SetAside]) -> Steps[None]:
+    """Take a backup's row for withdrawn by the first later edit that set it aside, since it was no write.
+
+    `undone` has the latest edit first, and is changed in place.
+    """
+    for place, restore in enumerate(undone):
+        if (backup := restore.from_a_backup) is None:
+            continue
+        for space in backup.writes:
+            met = set[bytes]()
+            for later in reversed(undone[:place]):
+                if not (writes := later.writes.get(space)):
+                    continue
+                keys = yield from _keys_as_in(backup, space, later.schema, writes)
+                for key, own_key in keys.items():
+                    if key in writes and own_key not in met and key not in later.trimmed.get(space, ()):
+                        later.withdrawn.setdefault(space, {})[key] = writes.pop(key)
+                        met.add(own_key)
+
+
+def _keys_as_in(
+    backup: SetAside, space: Space, schema: Schema, rows: Mapping[bytes, Row | None]
+) -> Steps[dict[bytes, bytes]]:
+    """Find where `rows` are as a backup wrote them. Map each such key to the backup's own."""
+    follower, keys, step = Follower(backup.schema, schema), {}, items.Step(ITEMS_IN_A_STEP)
+    for key, row in backup.writes[space].items():
+        if step.is_full_after(row.body if row else None):
+            yield
+        with contextlib.suppress(CannotFollowError):
+            new_key = follower.key(space, key, rows)
+            followed = row and Row(0, follower.body(space, key, row.body), follower.rates(space, row.rates))
+            if are_alike(followed, rows.get(new_key)):
+                keys[new_key] = key
+    return keys
 
 
 def without_written_arguments(

@@ -376,6 +376,8 @@ class Deployment:
     reverted_version: int = 0
     """No version that a restore has taken back had a higher number. Later versions skip those numbers."""
     kept_versions: int = KEPT_VERSIONS
+    is_paused_by_an_edit: bool = False
+    """Whether its pause came with a restore or a saved config, and nobody has asked for it since."""
 
     @property
     def highest_version(self) -> int:

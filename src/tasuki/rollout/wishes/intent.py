@@ -199,7 +199,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if edit.heritage and edit.heritage.entries_of < deployment.version and not edit.pauses:
         return _without_the_saved_config(situation, edit, edit.heritage)
     return (
-        pause(situation, edit.name, edit.author, paused=True)
+        pause(situation, edit.name, edit.author, paused=True, by_an_edit=True)
         if edit.pauses and not deployment.paused
         else state
     )
@@ -473,7 +473,7 @@ def keep_versions(given: Situation, name: str, author: str, *, count: int) -> St
     return situation.state
 
 
-def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
+def pause(given: Situation, name: str, author: str, *, paused: bool, by_an_edit: bool = False) -> State:
     """Keep a deployment on the version that serves, or let it go on. Repairs and drains are not paused."""
     situation = given.draft()
     deployment, kind = find(situation.state, name), "paused" if paused else "resumed"
@@ -483,6 +483,8 @@ def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
         if not paused:  # To resume commits a saved config.
             epoch = situation.state.target(deployment).build.counter_epoch
             situation.update_deployment(deployment, committed_epoch=epoch)
+    if by_an_edit != deployment.is_paused_by_an_edit:
+        situation.update_deployment(deployment, is_paused_by_an_edit=by_an_edit)
     situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
     return situation.state
 

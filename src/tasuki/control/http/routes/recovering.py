@@ -2,7 +2,7 @@
 
 It goes as a controller's saved config does: the document is acknowledged with the rollout paused, the rows
 are written, and the rollout is resumed. So **no packet meets the version without its rows**. A request that
-is cut short leaves it paused, and its repeat begins again.
+is cut short leaves it paused, and its repeat begins again. A pause that somebody has asked for stands.
 """
 
 import itertools
@@ -100,7 +100,18 @@ def _answer_to_a_repeat(context: RequestContext, name: str) -> api.Acknowledgeme
         version=release.version,
         metadata_bytes=release.chain.metadata_bytes,
         restored_rows=earlier.restored_rows,
+        warnings=_warnings_of_a_pause(context.leader.state, name),
     )
+
+
+def _warnings_of_a_pause(state: State, name: str) -> tuple[api.Reason, ...]:
+    if not ((deployment := state.named(name)) and deployment.paused):
+        return ()
+    message = (
+        f"Its rollout stays paused, so it goes live only after `tasuki rollout resume {name}`."
+        " Like any write, the written rows are in the version that serves already."
+    )
+    return (api.Reason(code="paused", message=message, subjects=(name,)),)
 
 
 async def _bring_back(
@@ -124,9 +135,11 @@ async def _bring_back(
     count = await _write_again(context, deployment, acknowledged.version, written) if written else 0
 
     def finish(now: Situation) -> State:
-        situation = replace(now, state=intent.pause(now, name, author, paused=False))
-        if (found := intent.find(situation.state, name)).id != deployment.id:
+        if (found := intent.find(now.state, name)).id != deployment.id:
             raise ConflictError(f"{name} was deleted meanwhile.")
+        situation = now.draft()
+        if found.is_paused_by_an_edit:
+            situation = replace(now, state=intent.pause(now, name, author, paused=False))
         situation.update_deployment(found, kept_versions=max(found.kept_versions, remains.kept_versions))
         if leaves_the_trash:
             trash.forget(situation.state, name)
@@ -135,7 +148,8 @@ async def _bring_back(
         return repeats.remember(situation.state, context.keyed, restored_rows=count)
 
     await leader.change(finish)
-    return acknowledged.model_copy(update={"restored_rows": count})
+    warnings = acknowledged.warnings + _warnings_of_a_pause(leader.state, name)
+    return acknowledged.model_copy(update={"restored_rows": count, "warnings": warnings})
 
 
 def _replacing_the_entries(body: bytes) -> bytes:
