@@ -1,6 +1,6 @@
 """Measures what each of the compiler's passes saves and costs.
 
-It makes the tables in docs/design/compiler.md.
+docs/design/compiler.md describes the passes.
 
     python -m benchmarks.compiler.passes WORKLOAD [--model-of OTHER_WORKLOAD] [--seconds S] [--each-program]
 

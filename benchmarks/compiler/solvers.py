@@ -1,4 +1,4 @@
-"""Bytes and time of each solver, by program size: the tables and the plot of docs/design/solvers.md.
+"""Bytes and time of each solver, by program size, as tables and a plot. See docs/design/solvers.md.
 
     python -m benchmarks.compiler.solvers WORKLOAD... [--seconds 3] [--exact-seconds 20] [--plot FILE.svg]
 

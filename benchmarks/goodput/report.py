@@ -1,4 +1,4 @@
-"""Turns a record of `goodput` into the tables and the plot of docs/design/goodput.md.
+"""Turns a record of `goodput` into tables, and the plot of docs/design/goodput.md.
 
 python -m benchmarks.goodput.report RECORD.jsonl PLOT.png
 """

@@ -97,3 +97,24 @@ lowering and pricing can be recalled by table, or those passes in native code.
 | tangled | 154/171, 173/160, 152/164; 3, 8, 3 | 160/166, 157/164, 150/153; 8, 3, 3 |
 
 No background search ran. Without it, a tangled program can stay more than 2 bytes above its own split, as it could before.
+
+## The rules in detail
+
+An edit's search starts from the last split. The whole program is lowered again, but only the segments that differ are encoded, packed and loaded on trial.
+
+While one worker reads an edit and compares it with the last version, another has a **head start**: it loads, lowers and prices the program. The compiler takes that result only for an equal program.
+There is no head start unless it leaves a worker idle, or for a document that is long enough to come in a file.
+
+As soon as the search has ended, the worker writes the segments that seem to have changed, and sends the leader a **draft**. The leader places that, and has idle switches
+reprogrammed. Meanwhile the worker writes the other segments, compares the plain split, reads the rows and loads everything on trial. Only this finished build is stored and acknowledged.
+If it differs from the draft, it is placed anew. So a wrong row can be reported after idle switches have begun to load.
+Four or more long segments are written and tried side by side, in up to seven forks of the worker.
+
+There is no draft for a first version, an edit of entries alone, a program with shards or over 2 MiB of rows, a deployment that is paused or still rolling out, or a fabric with hardly an idle switch.
+
+A worker keeps a **memo** for each deployment that it has compiled, and the leader sends the next edit there if that worker is idle. The memo has each table's rows, each segment's text and
+trial load, and the program itself for an edit of entries. It changes no result, so a busy or a lost worker costs only time. No two deployments or tenants share one.
+A worker's memos take 256 MiB at most, or 512 MiB in the few workers that edits go to first. A program of 400 tables takes about 20 MB.
+
+p4c numbers its temporaries and conditionals in order, and names tables of bare statements by their line. None of those changes a segment. The exceptions are
+a plain split, and the table of a `switch` on a value, which has a key and so keeps its name.

@@ -40,3 +40,15 @@ two without. The search stops widening as soon as the worst cut is back to the l
 Bytes do not creep. Segments do, by 7%, because a new last segment is often the change that touches least. Only
 the background search takes those back. The search took a median of 0.02 s for an edit in place and 0.07 s for a
 new feature, and 0.83 s at most.
+
+## As last measured
+
+| `python -m benchmarks.compiler.edits` | edits of tables | segments changed, mean | at most two changed | CPU seconds, median and most | an edit of entries | bytes after the edits, and from scratch |
+|---|---|---|---|---|---|---|
+| `kestrel`, 60 programs | 184 | 1.4 | 97% | 0.30, 0.76 | 0.10, 0.20 | 60, 60 |
+| `kestrel --tangled`, 30 programs | 87 | 1.7 | **89%** | 0.59, 1.2 | 0.10, 0.25 | 157, 164 |
+| 14 P4 chains | 66 | 1.8 | | 0.89, 5.1 | 0.04, 0.10 | |
+
+The first two are the middle of three runs, with 14 workers on 32 cores of an AMD EPYC. The chains are one run on a loaded machine. Times include reading the document and the trial loads.
+The aims are 90%, and bytes within 5%. Until the background search has had its turn, one tangled program can be 3 to 8 bytes above its own split from scratch. In tangled programs and chains, new tables
+often read a field that an earlier segment has overwritten, or a value that had died, and then every cut on the way must change.

@@ -44,3 +44,31 @@ are now built natively, by one builder where there were two.
 were too small to show it. The benchmark's digest of all answers differed from the old engine's, and 16ddfb98 mended it with a test of 70,000 rows.
 
 **Not done.** Ternary rows that a controller writes are not sorted. A key that matches none reads a block for every 512 of them: 0.6 ms for a million.
+
+## The engine and its indexes, as last measured
+
+Processor time on one core of an AMD EPYC with AVX-512, which other work shared. Both tables include the packet loop.
+
+One packet through all of a program's segments, with cold caches, in µs. `python -m benchmarks.packets.segments WORKLOAD --batches 4 32 256` measures this.
+
+| programs | engine | batches of 4 | 32 | 256 |
+|---|---|---|---|---|
+| `medium`: 8 rows a table | bytecode | 16 | 4.0 | 2.6 |
+| | machine code | 11 | 3.0 | 1.9 |
+| | machine code, `--vector-bits 256` | 15 | 3.9 | 2.5 |
+| with `--flows 200000 --fill 1000` | machine code | | 7.3 | 6.0 |
+| the `chains` family | bytecode | 59 | 15 | 11 |
+| | machine code | 65 | 13 | 4.2 |
+
+One packet through a program of one table, in ns: `python -m benchmarks.packets.full_tables --flows 131072 --sizes 8 1000 1000000`.
+With 8 rows it takes about 80.
+
+| rows | 1,000 | a million | a million, skewed flows | loading a million |
+|---|---|---|---|---|
+| exact, 104 bits | 82 | 118 | 112 | 1.0 s |
+| IPv4 prefixes (740,000) | 79 | 177 | 157 | 0.4 s |
+| firewall rules | 114 | 946 | 728 | 8 s |
+| ranges | 160 | 255 | 242 | 5 s |
+| ternary, random masks | 128 | 16,500 | 15,500 | 8 s |
+| exact, `--written` | 105 | 181 | 151 | 0.3 s |
+| IPv4 prefixes, `--written` | 419 | 1,111 | 933 | 0.1 s |

@@ -1,6 +1,6 @@
 # The solvers and the compiler's passes, as earlier releases measured them
 
-These tables stood in the manual until 0.5.0. None has been measured again.
+These tables stood in the manual of earlier releases. None has been measured again.
 
 ## Against the prior work
 
@@ -14,7 +14,7 @@ The first four solvers are given the *whole-field* model of the prior work: each
 declared width, and nothing is recomputed. The last is the whole splitter, with the compiler's passes, and its bytes
 are those of the compiled segments.
 
-![Bytes carried and CPU time of each solver, against the number of tables](../../docs/design/solvers.svg)
+![Bytes carried and CPU time of each solver, against the number of tables](solvers.svg)
 
 Mean bytes on the worst cut, and mean CPU time:
 
@@ -91,3 +91,37 @@ programs did better *without* `park`, which is why the default solver now [tries
 
 The 33 samples that did not load use header unions, resubmission or the like. In the 4 runs that differ,
 the unsplit program has no single answer either. In the interpreter all agree.
+
+## Bytes on each family
+
+Bytes are a program's worst cut, without the two of the tag, so the usual budget is 46. A program over it is refused.
+
+| 60 generated programs | refused | worst | sum | plain split: refused | worst | sum |
+|---|---|---|---|---|---|---|
+| `planted`: each built around a known split, of up to 46 bytes | 0 | 46 | 2,185 | 57 | 184 | 5,090 |
+| `chains`: P4 network functions in a row, with tunnels going in and out | 0 | 42 | 1,191 | 39 | 92 | 3,244 |
+| `tangled`: tables read and rewrite any header | 0 | 8 | 173 | 1 | 58 | 1,313 |
+| `tangled-guarded`: the same, behind `isValid()` | 0 | 5 | 80 | 1 | 47 | 1,115 |
+
+No program carries more than its plain split, and no planted one more than its answer. The same holds for 14 chains and 14 planted programs
+from a seed that was never used in development.
+
+| real program | its switches | bytes | plain split |
+|---|---|---|---|
+| freeRtr | Kestrel's | **82 to 86, refused**; 65 after half a minute | 234 |
+| switch.p4 | 6 stages | **47** | 546 |
+| PINS, top of rack | Kestrel's | 40 | 107 |
+| switch.p4 | Kestrel's | 24; 34 where the budget is loose | 469 |
+| ONOS fabric-full | 6 stages | 18 | 297 |
+| fabric-tna with UPF and INT | Kestrel's | 10 to 12 | 199 |
+| ONOS fabric-spgw | 6 stages | 8 | 276 |
+| NetCache | 6 stages | 7 | 162 |
+| DASH | Kestrel's | 3 | 466 |
+| UP4 | 6 stages | 3 | 225 |
+
+`python -m benchmarks.compiler.families [WORKLOAD...] --preset kestrel --seconds 5`, one or two runs of 0.3.0 on a busy machine. "Kestrel's" switches have 12 stages. The real programs
+have their clones and multicast. A packet that goes round again also takes [an envelope](../../docs/reference/replication.md) along, which is 20 bytes for
+switch.p4 and 22 for NetCache. A program that only its clones put over the budget is deployed without them, with a warning, unless its entries use them.
+
+The search overran those 5 s on the widest programs: freeRtr took up to 32 s, switch.p4 21 s, and a chain 12 s. [The families](../../docs/reference/workloads.md) are
+ours, and the compiler was tuned on them.
