@@ -63,3 +63,9 @@ the waits under 0.5 s probably never hit etcd's leader: on one machine, killing 
 The same machines then ran a whole cluster of 240 switches from one cluster file, and were up in 10 s. After 12
 deployments, a power loss on all three and one erased state folder, the API gave all 12 back within 4 s. No traffic
 ran in that test.
+
+## A damaged disk, in detail
+
+**If one member's disk is damaged, so that it keeps crashing.** The other two go on without it. They also start without it, unless it may have a write that they lack. After three crashes, and once they hold every write, it starts afresh. Its old files are kept in `disks/NAME/damaged`.
+
+**If a bit changes in one member's database.** No read or write depends on it, since two members must agree. Its supervisor compares its keys with the others' at each start, and then in rounds of 2 MB/s, a minute apart. It then starts afresh, and its old files are kept in `disks/NAME/damaged`. Each key has a checksum, so if etcd copies the damage to a member that lags, those two start afresh in turn, and never the sound one. Until then, or if another member is down, the API may answer 503.

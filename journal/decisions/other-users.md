@@ -50,3 +50,16 @@ body of millions of keys. They are now parsed in a solver process, within the te
 
 `chmod 700` on whatever `--state` names is one line, but that may be a home or a project folder. So only Tasuki's own
 entries are closed, and a umask covers what comes later.
+
+## The protections in detail
+
+Other users of the machine are kept out, with nothing to set up:
+
+| | |
+|---|---|
+| the state folder | All that Tasuki keeps there is for its own user only, even in a folder that was there before. A folder that others could write to loses that right. One like `/tmp` is refused, and so is one where another user owns the folder or a file that Tasuki would use. |
+| etcd | Mutual TLS, with a certificate in `tls/` that is made at each start. A folder from before that is moved to it as it starts. |
+| P4Runtime, links, controllers | The cluster's secret. [Reads](../../docs/design/southbound.md) are also open to the cluster's own user. Connections that have proved nothing are bounded in number, in bytes and in time. |
+| the API | A token. Past 2,048 connections, the user or address that has most loses its oldest. No other user can take its port while an orchestrator restarts. |
+| what is sent to a port | Before a process or a command sends a secret, it asks the kernel who listens. That must be its own user, root, the state folder's owner, or the one named by `--api-user`. |
+| VXLAN | Open to all of loopback, unless a tenant has [`senders`](../../docs/reference/api.md). Hosts in `--deliver-to` need no `senders` until there are two tenants. |
