@@ -63,13 +63,41 @@ With grpcio, two thirds of an agent's time was in its threads. On those three co
 - That uvloop reports a socket that has been reset. It stops watching it, and the next `add_writer` raises. The first run with faults found that, and the agent now has its own `epoll`.
 - That the agent could keep its counters beyond a crash, as a switch does. They lag the switch's, so the leader took stale counts for final.
 
+## A cut cable, and a late switch
+
+Both look like silence to the agent that probes. Three stalls came from taking one for the other.
+
+| stall | cause | mend |
+|---|---|---|
+| An edit waited for cut cables. | A silent neighbour whose process had been seen running in the last 3 s got up to 54 s. On a busy machine an agent often is. Four cut links were fenced over 7 s in one run, and an edit had waited over 20 s in others. | The receiver decides: probes keep coming and their markers do not, although both switches answer their agents. |
+| Healthy switches were fenced when short of cores. | An agent sleeps while it waits for its switch, and a sleeping process gets no patience. This is from reading the code: no run on BMv2 below fenced one, with the mend or without. | The process probe reports the switch's state for a sleeping agent. That needs its process id, which only a Unix socket gives. |
+| A fabric short of cores collapsed. | A link was silent after 150 ms. Its packets then went by the agent, 2 KB a turn, and its entries stayed off the switch for as long as it had a backlog. That made answers later still. | **Only in [a patch](driving-stock-switches.patch).** A link is given three times its slowest recent answer, up to the fence time. A real failure on such a machine then loses packets for up to 0.9 s, and not 0.15 s. |
+
+The first guess for the collapse was wrong: that probes, repeated every 50 ms, flooded a late switch. They now back off to 0.4 s, and wait for the sender's own switch, and that alone changed nothing.
+A log of each session's queues showed short backlogs, and links that went silent and back all the time.
+
+`benchmarks.stock --pps 1000 --seconds 40 --edits 5 --seed 1`, on two cores of a machine with a load of 50 to 105. Each row is one run, and they were not simultaneous but for the first two.
+
+| | outcome |
+|---|---|
+| before | The third edit was not live after 3 minutes. |
+| with the back-off and the first two mends | The same. |
+| the same again | The third edit took 58 s. After 100 s, 18,457 of 94,018 packets that had entered were delivered, and 56,699 waited. |
+| with the third mend too | Five edits took 8.1 s at the median and 13.1 s at most. Of 47,738 packets 2,765 were lost: 2,554 shed as `fabric_overload`, and 211 not counted by the end, as a switch's queue drops are not. |
+
+The third mend is not merged. With it, three of 25 tests of `tests/stock_agent` failed, all on the interpreted lab, with three fabrics at once on two cores and a load of 120.
+Their edits took 20 to 115 s, with a new generation every few seconds. It is not known whether the mend is to blame. It may be: that lab's queues have no bound, and a silent link holds packets back.
+
 ## Results
 
 The 16 real programs were submitted with two sets of entries each, to a lab of 14 switches. Six are refused. One of the other ten has no recorded packets.
 The nine had up to four segments, and none of their 4,055 packets differed from what the unsplit program had made of it.
 
+Later the ten were cut at random into two to six segments, linked, and run on one `simple_switch_grpc`, with both sets of entries and up to 64 packets each.
+All 20 gave the same packets as the unsplit program on `simple_switch`, in any order. Three of the ten run only because their clones have no session, and are left out.
+
 `benchmarks.stock` runs the three examples and a writer on 32 switches, with a drain after every tenth edit. The faults are kills and pauses of switches and agents, and kills of the leader.
-These are all its finished runs, on a machine that others also used. None mixed a packet, lost one uncounted, or left a tenant down.
+These are all its finished runs, on a machine that others also used. Those above apart, none mixed a packet, lost one uncounted, or left a tenant down.
 
 | cores | packets a second | seconds | edits | writes | faults | packets | lost |
 |---|---|---|---|---|---|---|---|
@@ -79,6 +107,8 @@ These are all its finished runs, on a machine that others also used. None mixed 
 | 3 | 1,000, of which 300 were declared | 302 | 50 | 425 | 0 | 301,448 | 7,494, all as `over_demand`. The benchmark now declares what it sends. |
 | 7 | 1,000 | 150 | 30 | 233 | 30 | 150,214 | 2,353, of which 1,903 had no path. Three losses of registers were reported. |
 | 3 | 300 | 64 | 15 | 71 | 15 | 19,236 | 733, of which 565 had no path. One loss of registers was reported. |
+| 6 | 1,000 | 300 | 50 | 533 | 0 | 300,264 | 0. With leases, and the first two mends above. The machine's load was 60 to 78. |
+| 6 | 500 | 90 | 15 | 138 | 15 | 45,227 | 1,699, of which 1,597 had no path. Two losses of registers were reported. The same code. |
 
 With faults, a lost packet also makes its flow's count slip, so those runs cannot show that no write was lost in silence. `tests/stock_agent` checks that for one fault at a time.
 
