@@ -85,8 +85,8 @@ A log of each session's queues showed short backlogs, and links that went silent
 | the same again | The third edit took 58 s. After 100 s, 18,457 of 94,018 packets that had entered were delivered, and 56,699 waited. |
 | with the third mend too | Five edits took 8.1 s at the median and 13.1 s at most. Of 47,738 packets 2,765 were lost: 2,554 shed as `fabric_overload`, and 211 not counted by the end, as a switch's queue drops are not. |
 
-The third mend is not merged. With it, three of 25 tests of `tests/stock_agent` failed, all on the interpreted lab, with three fabrics at once on two cores and a load of 120.
-Their edits took 20 to 115 s, with a new generation every few seconds. It is not known whether the mend is to blame. It may be: that lab's queues have no bound, and a silent link holds packets back.
+The third mend is not merged. With it, six of 37 tests of `tests/stock_agent` failed, on two cores and at a load of 120: three on the interpreted lab with three fabrics at once, and three more, two of them on BMv2, with six.
+The edits of the first three took 20 to 115 s, with a new generation every few seconds. One of those failed without any mend too, among the six fabrics. It is not known whether the mend is to blame. It may be: that lab's queues have no bound, and a silent link holds packets back.
 
 ## Results
 
