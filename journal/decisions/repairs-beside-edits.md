@@ -28,4 +28,4 @@ So the causes above came from the real run, and the model only showed where the 
 
 - A hopeless repair is tried again whenever any generation of any deployment changes.
 - The slow placements were of a chain of 12 segments with `max_hops` 29, whose racks were on the lost machine. Its hosts must leave that machine and its routes return there. Four quick searches of 1.2 s each fail before the thorough one.
-- Copies are rebuilt after 8 s, all at once. For the next 10 s the leader's steps take up to 1 s, and an edit needs four or five of them.
+- Copies are rebuilt after 8 s, all at once. For the next 10 to 20 s the leader's steps take up to 1 s, and an edit needs four or five of them.
