@@ -1,6 +1,6 @@
 """Models of the protocols for registers, small enough to be searched.
 
-docs/design/forwarding.md gives the rules.
+docs/design/forwarding.md gives the ideas.
 
 | file | job |
 |---|---|

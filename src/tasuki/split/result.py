@@ -13,7 +13,7 @@ from tasuki.shards import Forks, Sharding
 
 Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]
-"""The ways to carry less than whole fields, which docs/design/compiler.md explains and measures."""
+"""The ways to carry less than whole fields, which docs/design/compiler.md explains."""
 ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 MOST_NAMED_TABLES = 3
 

@@ -1,4 +1,4 @@
-"""A node's whole state machine. docs/design/forwarding.md gives the rules.
+"""A node's whole state machine. docs/design/forwarding.md gives the ideas.
 
 The caller feeds a machine events, calls `advance`, and moves what is `waiting` to the neighbours with `take`,
 until it is `settled`. What waits for a neighbour with no session belongs to the next session: dial the
