@@ -53,6 +53,7 @@ One that is *superseded in part* says at its top by what.
 - [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
+- [Limits that no design can avoid](decisions/what-no-design-can-avoid.md)
 - [A stalled rollout gives way](decisions/a-stalled-rollout-gives-way.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*

@@ -19,3 +19,11 @@ It needs no history, so merges, undos, the comparison with the last file, writes
 For counts and buckets, the last of a table's `key_changes` has a permutation of each match's priorities. Later renumberings are composed into it, so appending a line every hour does not lengthen the list.
 
 A line whose written priority changes is also the same row. p4c's output does not say which priorities were written, and `RECONCILE_AND_COMMIT` forgets them.
+
+## Details that entries.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
+
+- Each such row is known by its match. P4 numbers the priorities by the rows' places, so a line that is added or removed gives other lines new priorities.
+  They keep their deletions, modifications, counts, rates and buckets. A written row cannot follow if one of them takes its match and its priority.
+  An edit that makes a deleted row const brings it back, and counts the deletion as discarded.

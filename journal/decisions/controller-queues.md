@@ -71,3 +71,29 @@ The primary got all 1,431 packet-ins and digests that it was owed. The 16 `cpu_u
 - Each role's messages are converted apart, so the leader's work grows with the roles.
 - A switch with a digest turned on polls its rings every 10 ms, controller or none.
 - What a crashed node held is counted from its last report, up to 2 s old.
+
+## Details that controllers.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/controllers.md) has the rules that they refine.
+
+| limit | beyond it |
+|---|---|
+| Packet-outs wait 14 s for a rack that is down or for routes after a restore, and for any time while Tasuki's own controllers are. They are shown as `waiting`, and outlast their stream by up to 14 s. Once the rack has been down for 14 s, only 512 wait, and none once it has been dead for 5 s. | The stream gets an error, and they count as `no_path`. If they may have entered, came through a relay, or outlasted their stream or their leader, they count as `switch_failure` and `unknown_fate`. In a planned stop they wait only if they came through a relay. |
+
+- A queue also outlasts every planned end of its node. Before a drain, a move, a retirement, a change of model, an upgrade or a planned stop lets a node go, the
+  queue moves to the store, and each role reads on from there. So an absent controller holds none of them up. A rack that restarts leaves its queues to its next process.
+  A rack that moves with its ports, by `--allow-drops`, can lose the packet-ins of its last 2 s. A restore keeps the stored queues of the store that it replaces.
+  Into another store it brings the backup's digests, and counts its packet-ins as `cpu_unread`.
+
+A node logs its queues in memory that its supervisor holds. After a crash, its next process hands them to the store, and each role reads on from there.
+A node that is terminated also leaves them on its disk. A message that is made just after the restart may overtake them.
+
+Only a node knows what is in its queue. So if the queue is lost, its count lacks the messages that came after the last report which
+the leader had from it, and includes any that were sent after that report. A node reports every 2 s, or sooner. If it was out of the leader's reach before it crashed,
+or there was no leader, the gap is longer by that time.
+So `count_gaps` rises with each crash of one of the deployment's racks, or of a switch that can make the deployment's digests.
+It also rises if a stream that has sent packet-outs ends with its leader, or with a relay that does not return within 35 s.
+
+| limit on digests | |
+|---|---|
+| a list | Is sent early once its switch has given 1 MB that is not yet sent. |

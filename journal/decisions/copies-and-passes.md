@@ -93,3 +93,24 @@ takes over may lack the last 50 ms of writes, and would then give the same ticke
 Holding it against `simple_switch` found an older fault. An ingress clone kept what ingress had put in a header that is invalid again in the
 clone, and fabric-tna reads its bridged metadata from one such. On `simple_switch` those fields hold whatever an earlier packet left, so the
 comparison clears them there, as it already did on arrival.
+
+## Details that replication.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/replication.md) has the rules that they refine.
+
+The loader rewrites these primitives as ordinary tables and headers (`tasuki.p4.replication`), so the compiler, the store and
+writes know next to nothing of them. A switch knows two rules.
+
+1. At a table that **fans out**, every action of the row runs, each on a copy. The engine saves its variables there, and
+   comes back for each copy. The compiler keeps counters, registers and random draws on their own side of such a table.
+2. A packet that leaves with an envelope goes to port 511. The routes have one layer for each pass, so that port leads to
+   the first segment of the next layer. The graph stays acyclic, and the packet carries no count.
+
+A stock `simple_switch` knows neither rule, so on one these segments make no copy and no further pass.
+
+- `python -m benchmarks.compiler.stf P4C_SOURCES/testdata` runs p4c's own packet tests, unsplit and at random cuts.
+  - `python -m benchmarks.compiler.p4_agreement PROGRAM.json` holds any program against `simple_switch`, with drawn groups and sessions.
+  - `python -m tests.simulator --copies` holds every promise for each copy and pass, under faults.
+- When a switch that makes copies fails, `switch_failure` is an upper bound. A packet of which several such copies were lost counts once.
+  The same holds if the switch restarts and is reprogrammed before its old routes have closed. A copy that the switch had reported is always counted separately.
+  If several such switches fail, or one fails with a neighbour, the bound is all that has left the routes since the earliest of their last reports.

@@ -33,3 +33,17 @@ Seeds 31000059 and 31000619 are alike: cuts leave a program with several passes 
 | An edit behind a move for shorter routes, or on slow switches | Each ends after one reprogramming, and the status names the switches. Only speed is at stake. |
 | A planned stop behind a queue | To end it sooner would drop packets that have a path. |
 | An edit under leaders that each last for less than its work | To store splits would help only until a term is shorter than one split. The client gets 503, and nothing is applied in part. |
+
+## Details that promises.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
+
+- An edit overtakes its predecessor, unless the deployment has waited for half a reprogramming and that flip is under 2 s away. An undo always does.
+  A drain never waits for a flip that is obstructed, or for edits that keep overtaking each other: the version that serves then moves first.
+  A drain waits for a move for about 30 s from its request, whoever leads. It then goes ahead if each segment keeps its `min_copies`. [On a full fabric](../../docs/operating/capacity.md#a-drain-of-a-full-fabric) it waits for no spare.
+  The 30 s are for outages of 1 s at most, and grow by 3 s for each further second of the fabric's longest `reprogram_ms`. So do an edit's waits for room.
+  A switch whose detour lacks room waits up to 10 s for other detours to end, whoever leads. A drain's time runs out after both waits: 40 s and four reprogrammings, and at least 10 s more for eight or more switches.
+  Every switch that is not drained is then `blocked`, even for a reason that may pass. That time begins again if the request gets more switches or links, or `allow_drops` changes.
+  A blocked drain is still tried whenever something changes, and otherwise every 30 s.
+  To withdraw `allow_drops` while flows are being dropped takes back what was granted under it. Those switches return to service, and are drained again if that does no harm.
+  One that is powered off is `blocked` until it is back.

@@ -29,3 +29,23 @@ because a racing write must fit the coming version. As a verdict of the gate it 
 **Presets as given** are stored with each version. An undo needs the restored version's inherited presets, which may have been named more than ten versions ago.
 
 **Stored cells** are converted for the serving version before the next change is acknowledged. Converting at the flip would need blobs in the reconciler, and the cells may then still be on their keepers.
+
+## Details that entries.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
+
+**A version that never served has changed nothing**, whether it was paused, undone or overtaken: the next version takes its cells, shapes and presets from the one
+that serves. So it does the written rows of a table, action profile, meter or value set that was removed, and it needs `accept_loss` again to do without them.
+Behind a pause, each version counts in `discarded_rows` every written row that serves and that it lacks. A value set, or the rates of a row that stays, count only in the first.
+The values that its `added_params` filled in are not written ones, until a write gives them too: the next version may lack those parameters or give other values, and otherwise keeps them.
+
+| after versions that a pause holds back | starts from |
+|---|---|
+| a default edit | Its own `entries` and the writes that serve, whatever the held files had or their `keep_entries` said. A row that was written over a held file's also stays if the new file is as that one there. |
+| `keep_entries: true` | The entries as reads show them, and the serving version's for a table that the latest lacks. The files' rows among them count as written only once it serves. |
+| an undo of them all | The rows that serve, without any that a held undo brought back. A write that differed only from a held file stays a write. |
+
+The rows, arguments and rates that a held undo brings back count as written only once it serves, or once they are written again. A default edit starts without them, and a later undo can
+still bring them back. `keep_entries: true` keeps them, and so does an undo to that version. Likewise a default edit must still have the parameters that a held undo did without.
+
+With no pause, other rows come from the latest version, as reads have shown them. A clearing that a controller has committed still happens if it is paused and overtaken. Only an undo calls it off.

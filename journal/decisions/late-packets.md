@@ -38,3 +38,9 @@ On real processes at 8b4c90db, on three or four cores of a loaded machine, with 
 - A recirculating program lost 3.6 s in a cut between two machines, before this change. No hand-built cluster showed it, so it may not be mended. One guess: an owner that has its cells, and waits for resumed packets, gets no `Resume`.
 - A switch finds its hop silent, and only then its backup. So a pod that is cut off takes 1.5 s of packets before it refuses. `tests/rollout/test_late_packets.py` has that as an expected failure.
 - Packets on a switch that the leader hears only after new routes have begun to run are still overtaken. No node outside knows of them.
+
+## Details that promises.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
+
+- At a hop that has returned, later packets wait for the backup's queues, and 1 s for each place where earlier ones are stuck. At their port they wait for at most 2 s.

@@ -34,3 +34,11 @@ The first two changes left 3 of 56 seeds stuck. The third of those was a port th
 Three network namespaces, one cut off with a rack, and said to be off. The edit was live everywhere 61.9 s after the cut, and a write then took 20 ms.
 The machine had run on. Of the packets that were sent after that write, 456 between its own ports had the old version. All 204 that left it had the new one.
 Its buffered packets were counted twice on its return: 8,056 drops for 4,512 lost. Only `switch_failure` was too high, which is allowed.
+
+## Details that promises.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
+
+- Once `live_version` is *n*, no later packet gets an older version. So it does not advance
+    while an endpoint is silent together with one of its switches, as on a machine without power, while a silent endpoint has no switch to learn a new port from,
+    or while one may still give a VNI to its last user, or bar its packets for that one's sake.

@@ -91,3 +91,28 @@ repairs the stock one.
 The tutorials' 13 PTF tests pass unchanged, also on switches of one table each, with two empty tables added so that there
 is something to cut. They wrap the program in a message that has long been deprecated, which is why the device config may
 be either. finsy finds a switch's ports by gNMI and floods to none without it, which is why there is a little of that.
+
+## Details that controllers.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/controllers.md) has the rules that they refine.
+
+- A P4Info can be derived. It takes `optional` keys for ternary, and headers named `packet_in` and `packet_out` for the controller's. A digest's members have their own names if the program is a .p4 file, and else those of the fields sent.
+- `VERIFY_AND_COMMIT` starts the counters from 0. Over HTTP the old counts are shown until traffic flips to it.
+- An edit may replace a config that `VERIFY_AND_SAVE` saved. Rows and counts that were written since the save stay as written, so those rows must be able to [follow](../../docs/reference/entries.md#rows-follow-their-table).
+- If one batch deletes and inserts a row, the new row counts none of the old row's packets.
+- The counts of rows that no version has any more are forgotten once a counter has more than
+  4,096 cells, and two for each row. Until then, a row that comes back over HTTP or with an edit goes on from its old count.
+- **Registers** are read and written at their owner, between two packets. A write is replicated and handed over as a
+  packet's is, and so one that was answered [outlasts a crash of the owner](../../docs/reference/promises.md#registers-and-counters) if `copies` is above 1. During a pause, a read is of the register that serves. It is `FAILED_PRECONDITION` to write a register
+  that the waiting version clears, reshapes or presets anew, or to read cells that only the waiting version has.
+  Reads and writes are answered once the standby or the arbiter has the cells, or as `UNAVAILABLE` after 10 s. A write also waits until the owner has synced it to its disk. One that ends as `UNAVAILABLE` may have been made. Its repeat is not made again, however late: beside its cells, a register keeps the keys of the last 16,384 writes whose outcome was never stored, and of the last 16,384 others. So never use a key again for the same register write.
+- A new stream's bid for the awaited id is answered once the holder has been awaited for 4 s.
+- If a pause comes only after the edit's acknowledgement, a value set's write waits for the resume.
+
+Where Tasuki follows `simple_switch_grpc`, whose server is p4lang/PI:
+
+| Tasuki | in PI | who relies on it |
+|---|---|---|
+| Election ids are forgotten with a deployment's last call. The specification keeps them until a restart. | `pi_server.cpp` knows only the ids of open streams. | The P4 tutorials' library always bids 1. It could never write again once finsy had bid its 10, or p4runtime-shell its 2^64. |
+| A packet-out's missing metadata is 0. The specification drops the packet. | `packet_io_mgr.cpp` does the same, for its clients' sake. | The ONOS application of ONF's NG-SDN tutorial leaves its header's padding out. |
+| A `Read` with a `role` also returns what other roles wrote. No role's config can divide the entities. | `pi_server.cpp` never looks at a role. | finsy puts its role in every read, so a monitoring role would see nothing. |

@@ -92,3 +92,40 @@ for the interpreter's lock meanwhile. That wait is now a fifth as long and the p
 On a small fabric 30 tenants reach 2,400 writes a second, at 370 µs of the leader each, about half of it in the HTTP server.
 So 3,000 on 1,200 switches probably needs the `Writer` in a process of its own. It has no I/O, and needs only the generations, the
 store and the controllers.
+
+## Details that entries.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
+
+```
+client ─▶ decide ─▶ store ─▶ feed the segments that have the table ─▶ stamp on the first segment ─▶ answer
+```
+
+1. The leader keeps the entries in memory (`tasuki.entries`), and decides each write at once. All that any tenant
+   has written since the last commit goes to the store in the next one, as a **record** in each deployment's log.
+2. Records are **fed** to the copies of the segments that they concern. A switch keeps each row with the first and
+   last revision that meet it, so the new rows change nothing yet. An old row takes no room from `max_size`.
+3. Once every later segment has a revision, the copies of the first segment are told to **stamp** packets with it.
+   Each later segment looks its tables up as of the packet's stamp. When all of them stamp it, it is live.
+
+A packet's revision is not in the packet. A link says it with a ten-byte **marker**, and only when it differs from
+that of the last packet with the same tag. So a write costs about one marker on each link that the tenant is using, and
+a deployment that is not being written to costs nothing. Inside a node the revision stays beside the packet, also
+while that is buffered.
+
+A version that starts from its file alone begins a **lineage**, and those that keep its writes share its log. The log is also
+what a new host catches up from. Routes over that host are not committed until it has caught up. `writes/feeding.py` has the three
+rules that make this safe.
+
+A log is only true of the entries that it was written over. So an edit that changes a table's rows, its keys or its parameters, or makes it smaller,
+gets a **branch**: a copy of the log in which that table starts from the new file, with its written rows written again
+(`entries/merging/`). Its hosts are fed the written rows again. What a version starts from is decided in its deployment's turn
+(`control/leading/merging.py`), and writes made meanwhile go to the branch too.
+
+A new leader asks each deployment's hosts for their revisions before it takes a write. If one has more than the store, the store is
+an old copy, and the leader changes nothing more.
+
+What has been live for 30 s is **compacted** to each row's last change, so the store grows with the entries and not
+with the writes. Switches then forget the older rows. Once a tenant has 64 MiB of them, its deployment with most gets new routes, and forgets them as soon as the old routes have closed. The 30 s start again while a switch buffers the deployment's packets. A packet that is still on its way with an older revision
+is dropped and counted as `too_late`, never run wrongly. The log is in the store's ledger, so backups and
+`tasuki store verify` cover it.

@@ -25,3 +25,10 @@ one also asks whether the endpoint had the port, and catches all 15.
 
 On a real cluster of 240 switches, with ten deployments paused, both hosts of six segments were killed in turn and 32 hosts were
 drained. That lost 42 packets, all in flight at a kill, and none met a held version. A full fabric was tried only in the simulator.
+
+## Details that promises.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
+
+- A paused deployment's copies are rebuilt and moved like any others. If a newer version waits, they are not split again and must leave it its room, so on a full fabric they may find none.
+  If a segment has lost every copy, the version that waits gives up its room, and waits for the failed switches instead.

@@ -58,3 +58,16 @@ copying a bank's image from the loader to its switch.
 - Ten million rows were expected to need only a higher limit on the body. The first try was cut off at 128 MiB, by a second limit on each connection.
 - The first page size of a listing counted one row too many when a page ended by its count, and so left out one row in 8,000. The live
   test of 29,000 rows found that before it landed.
+
+## Details that large-tables.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/large-tables.md) has the rules that they refine.
+
+| step | form | where |
+|---|---|---|
+| A body over 16 MiB goes to a temporary file as it comes. A worker cuts its rows into chunks. The stored document lists them, and their texts are one blob, which versions with the same rows share. | text | `entries/large_files.py` |
+| The compiler reads each chunk that its memo lacks, in native code, and finds repeated keys by their hashes. | packed items | `control/compiling/file_rows.py`, `entries/runs.py` |
+| Packed chunks go unopened into the version's catalog and banks. Each shard gets its part of every chunk. | packed items | `entries/packed.py`, `entries/banks.py` |
+| Written rows are merged with only those rows that the file changes. | items | `entries/merging/shortcuts.py` |
+| A switch lays out a bank's chunks, and the log's changes, in native code. | words | `emulator/engine/packing.py` |
+| The leader finds each written row's shard, in native code. | encoded changes | `shards/dividing.py`, `entries/_keys.c` |

@@ -90,3 +90,17 @@ Each run ended with the crash of a shard's host. The gateway's drained shard had
 
 At 5,000 packets a second, the gateway took 250,000 routes in one VPC, went from 14 shards to 7 (in 12 s), and had a host drained, with no
 packet lost or wrong. The crash of a shard's host then lost 28 of the run's 133,708 packets, and 28 were counted.
+
+## Details that shards.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/shards.md) has the rules that they refine.
+
+Rows are kept in one order, and each shard has an interval of it. The order begins with a hash of the exact keys, which gives each row a
+*home*. When a shard is full, the boundaries of the intervals give way, and rows move to its neighbours in the same revision as the write.
+So a write that finds its home full costs up to one move for each other shard.
+
+- **In a row**, rows with the same exact keys are in order of precedence. So no shard before the winner's has a row that matches.
+- **Steered**, rows are in the order of their keys. A small *directory*, in the segment before, has the boundaries, and sends the packet
+  to the port of its shard. A prefix that reaches across a boundary is copied to the next shard.
+
+All of that follows from the table's present rows alone. The store has the whole table, and nothing about shards but their number and size.

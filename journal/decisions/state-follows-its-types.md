@@ -88,3 +88,18 @@ its medians to the acknowledgement were 68, 108 and 107 ms, against 70, 76 and 7
 
 **Tests.** `tests/p4runtime/test_meanings.py` draws pairs of programs that differ in one declaration. `test_retyped_state.py` has pauses, undos and accepted losses, `tests/p4/test_types.py` the comparison itself,
 and `tests/cluster/test_meanings_of_schema_6.py` a store of 0.6.0. No recoding arose in 25 versions of each of 20 tenants of four families, 3 tenants of `chains`, or 480 deletions of statements from the 16 public programs.
+
+## Details that entries.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
+
+- A value set's members follow an edit that reorders its fields: by their names if both versions have a P4Info, and else by the keys of the `select`, slices, casts and lookaheads included.
+- Behind a pause, cells are read under the serving version's names.
+
+| the program is given as | its types are known |
+|---|---|
+| a .p4 file | from the source |
+| JSON and a `p4info` | for registers, digests and `type`s from the P4Info, and otherwise as for JSON. The P4Info lists the enums with values, but not which key or parameter has which. |
+| only JSON | as far as P4's typing rules, and the source that p4c quotes, show them. An enum with values is seen only where the code names a member, with [a few exceptions](../../docs/reference/limits.md#what-no-design-can-avoid). p4c quotes no parser, and only a statement's first line, so any constant in those may be a member. |
+
+A key that is cast, such as `(bit<8>) meta.kind`, has the type that it is cast to.

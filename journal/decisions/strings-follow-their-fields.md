@@ -14,3 +14,12 @@ The fields' types are stored by a controller's write. So if a type is renamed af
 first one. That write finds the old types in the kept versions.
 
 [Merges of types that disagree](../bugs/controllers/merged-string-types-can-disagree.md) are refused.
+
+## Details that controllers.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/controllers.md) has the rules that they refine.
+
+- Translated strings get numbers. In the upper half of their range, types of one width give a string the same number, and different strings different ones.
+- A key or a parameter takes its strings along if an edit renames its type, or gives it another. If a type becomes too narrow for a string's number, the next write of that string gives it another, and rows that an undo
+  brings back show the old one in decimal.
+- When a type has no number left, those that no entry has are freed. The entries of an older version that serves count too, and so do discarded ones for the ten versions in which an undo can bring them back.

@@ -34,3 +34,11 @@ In a lasting cut the age swings between 3 and 5 s. So do the drops: a sweep drop
 ## What it cannot see
 
 A packet in a starved rack's socket, and a report that waits in the leader's. The first shows once that rack's reports stop.
+
+## Details that promises.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
+
+- `unknown_fate` returns to 0 once the nodes have answered. What stays comes from counts that died with their machine, a send to hosts that a crash cut short, a restore with no leader, [unread trains](../../docs/design/datapath.md#trains), or packet-outs that were given up.
+- A leader that knows its counts to be too old answers 503. It is then new, or has stored no counts for 4 s, or has not heard from a controller
+  for 3 s, or has known of a failure for over 3 s and not yet counted its losses. The last holds only lists, and the status of a deployment that was hit. After 15 s of any one such cause it answers anyway.

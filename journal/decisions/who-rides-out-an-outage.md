@@ -56,3 +56,15 @@ Other timings brought out two older faults. After a rack's restart, its packets 
 
 `--liveness` seed 820030 lost a packet with no fault at all. A detour had a spare copy whose groups had no hop, and the check passed over empty groups, so it took that copy for a way.
 The check now refuses a ride that would bring any entry with an empty group into use. The router [no longer lays such a backup](../bugs/buffering/a-bypass-led-to-a-copy-with-no-way-on.md).
+
+## Details that promises.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
+
+| a deployment rides only if | otherwise |
+|---|---|
+| Each flow has a way without all the switches that are out, and each link has room for all that moves. | It gets a detour, with backups of its own, before the switch is touched. |
+| Its declared rate fits the 128 MB of a buffer for the outage and 0.6 s, or for 3 s if that is less. | The same |
+| Each register has only one of its holders, its arbiter and the relays of its streams out, and the two members that stay are as far apart as its holders. A drain takes no member. | The same |
+| The switch makes no copies of its packets, and its next pipeline has the deployment's segments and room for its cells. | The same |
+| Its `min_copies` is 1. | The same, and the detour must have a backup for each switch but a rack's last. |

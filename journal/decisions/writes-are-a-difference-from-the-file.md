@@ -56,3 +56,22 @@ On one core that the whole cluster shared, 460,000 rows followed a wider key and
 ## Left as it is
 
 A row's direct counter and buckets are named by its key, so both start again when the key changes. The counter [was mended later](counts-follow-their-rows.md).
+
+## Details that entries.md leaves out
+
+They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
+
+- A version that a controller makes has no file of its own, unless it clears the entries. Its file counts as the last one, less the rows that its program has no place for.
+  If the next file gives those rows again, they count as new, even if a write had deleted them.
+- `plan` and `apply` name the tables that differ from the file. For a table that has been written to, they read all the file's rows, at about a second for each million. `apply` does so after the acknowledgement.
+- `discarded_rows`: A written row that the new file also has, unchanged, does not count.
+- An undo reaches back as far as versions are kept, and to the version that served through a longer pause until the next edit.
+    If over 100 forgotten versions of that pause have set rows aside, the undo is refused.
+    A row that stayed, or has come back, gets the rates that went with its meter, and the arguments that an earlier undo did without.
+    A row that has come back is a written row again, so a later undo does not reverse what is then written to it.
+- A write may race an edit. It waits for the acknowledgement
+    instead if the edit has `keep_entries: false`, undoes held versions or follows a held undo that brought rows back, or if the entries are only the last file's.
+- A write is converted for older versions that still serve. In such an older version, an insert replaces a row
+  that is already present, and a delete ignores a row that is missing or const.
+- Custom CRCs' parameters stay through an edit. If p4c has numbered the calls anew, each goes to the call that is most
+  like its own, by text, action, input and result. Calls that are alike in all four go by their order. If that cannot be told, they are left out, and the version has the warning `hash_parameters`.
