@@ -109,8 +109,8 @@ writes know next to nothing of them. A switch knows two rules.
 A stock `simple_switch` knows neither rule, so on one these segments make no copy and no further pass.
 
 - `python -m benchmarks.compiler.stf P4C_SOURCES/testdata` runs p4c's own packet tests, unsplit and at random cuts.
-  - `python -m benchmarks.compiler.p4_agreement PROGRAM.json` holds any program against `simple_switch`, with drawn groups and sessions.
-  - `python -m tests.simulator --copies` holds every promise for each copy and pass, under faults.
+- `python -m benchmarks.compiler.p4_agreement PROGRAM.json` holds any program against `simple_switch`, with drawn groups and sessions.
+- `python -m tests.simulator --copies` holds every promise for each copy and pass, under faults.
 - When a switch that makes copies fails, `switch_failure` is an upper bound. A packet of which several such copies were lost counts once.
   The same holds if the switch restarts and is reprogrammed before its old routes have closed. A copy that the switch had reported is always counted separately.
   If several such switches fail, or one fails with a neighbour, the bound is all that has left the routes since the earliest of their last reports.

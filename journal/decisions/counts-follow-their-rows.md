@@ -50,7 +50,7 @@ The two then refilled each other's buckets.
 
 They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
 
-- A file's row is the same row if the new file gives it as the table above converts it, or leaves all its masks, ranges and priority as they were.
+- A file's row is the same row if the new file gives it as [the manual's table](../../docs/reference/entries.md#rows-follow-their-table) converts it, or leaves all its masks, ranges and priority as they were.
 - Under a narrower key, two rows' masks can become one. Two such written rows get the edit refused. Otherwise the merged row has the count and buckets of one of the two:
     the written row if it stays, or else the file's. Of two rows in the file, it is the one that the new file leaves as it was.
 - An edit of a table's keys counts the lost counts and buckets in `cells_lost`. If it also renames the table, the warning has no count.

@@ -96,7 +96,7 @@ be either. finsy finds a switch's ports by gNMI and floods to none without it, w
 
 They hold as of 0.7.0. [The manual](../../docs/reference/controllers.md) has the rules that they refine.
 
-- A P4Info can be derived. It takes `optional` keys for ternary, and headers named `packet_in` and `packet_out` for the controller's. A digest's members have their own names if the program is a .p4 file, and else those of the fields sent.
+- A derived P4Info takes `optional` keys for ternary, and headers named `packet_in` and `packet_out` for the controller's. A digest's members have their own names if the program is a .p4 file, and else those of the fields sent.
 - `VERIFY_AND_COMMIT` starts the counters from 0. Over HTTP the old counts are shown until traffic flips to it.
 - An edit may replace a config that `VERIFY_AND_SAVE` saved. Rows and counts that were written since the save stay as written, so those rows must be able to [follow](../../docs/reference/entries.md#rows-follow-their-table).
 - If one batch deletes and inserts a row, the new row counts none of the old row's packets.

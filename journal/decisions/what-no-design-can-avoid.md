@@ -2,10 +2,7 @@
 
 Each of these was kept as a limit, and not listed as a bug, for the reason in the last column.
 [The review that found them](../runs/a-fourth-review-of-changed-tests.md#limits) has each argument in full.
-
-## Details that limits.md leaves out
-
-They hold as of 0.7.0. [The manual](../../docs/reference/limits.md) has the rules that they refine.
+[The manual](../../docs/reference/limits.md#what-no-design-can-avoid) lists them without the reasons.
 
 | when | what happens | why |
 |---|---|---|
