@@ -77,7 +77,7 @@ One that is *superseded in part* says at its top by what.
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
 - [One planner among 600 tenants](decisions/one-planner-among-600-tenants.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
-- [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
+- [Owners of deployments](decisions/owners-of-deployments.md), *built, and not kept*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)

@@ -1,78 +1,104 @@
 # Owners of deployments
 
-> **Designed, and not built.** Paths are under `src/tasuki/`. The shares are measured, and all else is an estimate.
+> **Built, measured, and not kept.** The code is [a patch](owners-of-deployments.patch) to `a41880ad`. Paths are under `src/tasuki/`.
 
-## The problem
+Thirty edits a second among 600 tenants leave the leader's thread 33 ms for each. [Moving work off by function](what-leaves-the-leaders-thread.md) does not get there, so the work was divided by deployment.
+**With four owners the thread's time for an edit falls from 72 to 75 ms to 58 to 64 ms, in the model.** That is 1.1 to 1.3 times the rate, for 1,500 lines of source, more processes and more processor time.
+`crowd` was not run with owners on a real cluster, because the model had already missed by half.
 
-Thirty edits a second leave the leader's thread 33 ms for each, and an edit in a burst took 142 ms. [No one part is large](what-leaves-the-leaders-thread.md), so moving
-work off by function ends near 100 ms. The rest has to be divided by deployment. These are the same profiles, sorted by where each sample would run.
+## What was built
 
-| share of the thread | `kestrel`: 60 at once | two a second | 200 tenants: two a second | 60 at once |
-|---|---|---|---|---|
-| **an owner:** generations and routes | 7% | 8% | 13% | 19% |
-| reports | 10% | 8% | 11% | 14% |
-| requests and programs | 14% | 7% | 7% | 9% |
-| rows and cells | 6% | 6% | 8% | 15% |
-| configs, and encoding records | 9% | 7% | 12% | 10% |
-| counts | 3% | 4% | 9% | 6% |
-| **the allocator:** the gate, tags and placers' mirrors | 11% | 6% | 6% | 6% |
-| claims and switches | 1% | 6% | 4% | 2% |
-| the store (on `kestrel`, before the proxy) | 15% | 14% | 8% | 5% |
-| **both:** steps, drafts and the event loop | 18% | 26% | 21% | 14% |
-| the collector (on `kestrel`, before it sampled) | 6% | 7% | 1% | 1% |
+The *allocator* is today's reconciler, with the one fenced log. An *owner* is a process with three placers of its own. It follows the durable state and the nodes' reports, which are encoded once for all owners.
+A tenant's deployments are all in one owner's *share*. No schema and no message to a node changes.
 
-The allocator would keep a quarter or less: about 33 ms of an edit in a burst on `kestrel`. **So owners just reach 30 a second, and only if all six of their rows move.**
-Most of them read each host's progress, and so cannot move until reports do. That is why no first slice pays by itself, and why the order below begins inside one process.
-
-The machine is the next limit. That burst took 164 core-s, of which workers took 57. Thirty a second need an edit at 1 core-s.
-
-## Who has what
-
-A deployment's owner is chosen by its tenant, so that quotas, rates and histories stay in one process. The operator's deployments go by name.
-
-| | the allocator | an owner |
+| | an owner, for its share | the allocator |
 |---|---|---|
-| tables of `State` | `nodes`, `maintenance`, `hold_downs`, `topologies`, `machines`, `stops`, `tenants`, the tokens, `vni_owners`, `steps`, `resting`, and each generation's *booking* | `deployments`, `versions`, `receipts`, `turned_down`, `releases`, `generations`, `totals`, `saved_cells`, `strings`, `string_types`, `stored_queues`, its part of `tallies`, `checkpoints` and `events`, and the logs of writes |
-| decisions | `place/gate.py`, `admitting/candidates.py`, `model/sums.py`, `draining/{claims,switches,garbage}.py`, `routing/{links,drain_plan,schedule}.py`, `hardware/`, `background/` | `admitting/{admission,attempts,fitting}.py`, `routing/{generations,routes,router,flips,custody,standbys,configs}.py`, `draining/{boarding,detours}.py`, `counts/`, `writes/` |
-| shell | `store/`, the election, the listener, placers | `control/{http,p4runtime,tenants,inspection,compiling}/`, splitters and routers |
+| an edit | chooses hosts, places, runs the gate and rehearses, beside all other candidates | checks the release on the latest state, and commits it |
+| routes | finds who needs them, and lays them | checks them, and gives the number and the tags |
+| a generation | takes a trial step, and says when it can be committed or closed | then takes that step itself |
+| claims, rides, drains, moves, repairs, counts, stops | | all |
+| requests, configs, writes, encoding records | | all |
 
-A **booking** is what others must know of a generation or a release: its nodes, tags, route entries, link loads, segments and SRAM. It has no routes.
+1. **Only the allocator writes.** An owner has no way to the store, a node or a client.
+2. **Nobody hears of a proposal before it is durable**, since it is one commit among the reconciler's others. It counts only if its deployment's records and its nodes' are unchanged,
+   no mishap has come since, and its links, entries, SRAM and tags are still free. See `rollout/owners/bookings.py`.
+3. **Each process of an owner has an incarnation**, and a message from an earlier one is dropped. It need not be stored, because an owner has no authority.
+4. **Room is held by stored records alone.** So the allocator can take a share back at once, with no hand-over. It does when the owner is dead or 1 s behind, and replaces one that is 10 s behind.
+   It also keeps a deployment for 1 s after three stale proposals, and lays all routes itself while anything in the fabric is amiss.
+5. **A switch is reprogrammed only on its own report**, by unchanged code. A lost owner delays nobody's claim.
 
-## The invariants
+`TASUKI_OWNERS` sets the number. By default there are none below 200 switches.
 
-1. **Only the allocator writes to the store.** An owner sends a *proposal*: its encoded records, and the changes to its bookings. The allocator checks the bookings as the gate does today,
-   gives the numbers and tags, and commits many proposals in one write. A proposal is applied whole or not at all, and carries its request's receipt.
-2. **Nobody hears of a proposal before it is durable.** The owner puts it in force, and tells nodes and clients, only on the allocator's answer.
-3. **An owner has an incarnation**, which the allocator raises in the log before it gives the share to a new process. The allocator refuses a proposal of an earlier incarnation, and controllers
-   refuse its configs. A read confirms the incarnation as it confirms the term today. So a paused owner that returns changes nothing and shows nothing.
-4. **A booking outlasts its owner.** It is freed only by a proposal. So a lost owner's routes keep their room, and its successor loads the share from the log as a new leader does.
-5. **A switch is reprogrammed only on its own report that it is empty**, as today. A silent owner can delay a claim that crosses its deployments, and cannot make one unsafe.
+## What is left on the allocator
 
-The fifth is the price: a lost owner also delays other tenants' reprogrammings, for as long as its replacement takes. So it must be replaced in about a second, from a warm process.
+Milliseconds of its thread for each edit. The model is `benchmarks.creep`, with the real reconciler on instant nodes: 1,200 switches, 600 `--small` programs, 300 edits, and a sampler running.
+The 600 programs were loaded from a saved state. The patch gives `benchmarks.creep.scale` the options `--owners` and `--owners-take-the-shell`. The latter exists only in the model, and moves configs and the writer too.
+Each column is **one run on a busy machine**, at `4bac6c0e`. The three at 20 a second ran at the same time, and those at 30 in turn.
 
-## The order of work
+| | 20 a second: no owners | four | and the shell | 30 a second: no owners | four | and the shell |
+|---|---|---|---|---|---|---|
+| **moved:** admission | 13.2 | 4.0 | 4.0 | 12.9 | 3.6 | 4.0 |
+| needs and routes | 12.9 | 0.4 | 0.5 | 11.9 | 0.5 | 0.4 |
+| messages of workers | 6.3 | 0.3 | 0.4 | 6.6 | 0.8 | 0.7 |
+| advancing generations | 5.9 | 3.5 | 3.8 | 5.3 | 3.5 | 3.6 |
+| **new:** messages of owners | | 5.3 | 6.1 | | 5.5 | 6.2 |
+| booking routes | | 1.8 | 2.3 | | 2.4 | 2.2 |
+| **the shell:** configs | 6.0 | 7.4 | 0 | 5.8 | 8.2 | 0 |
+| following writes | 2.8 | 2.7 | 0 | 2.8 | 3.0 | 0 |
+| **not moved:** claims and switches | 10.8 | 11.8 | 14.0 | 9.9 | 14.4 | 15.3 |
+| the rest of a step | 4.5 | 7.0 | 8.0 | 4.3 | 6.4 | 8.4 |
+| reports | 4.2 | 5.2 | 6.8 | 4.0 | 5.8 | 6.3 |
+| committing edits | 3.5 | 3.8 | 4.2 | 3.5 | 4.1 | 4.3 |
+| counts | 3.1 | 3.5 | 4.0 | 2.9 | 4.0 | 3.8 |
+| encoding, and upkeep | 1.8 | 1.7 | 2.0 | 1.7 | 1.7 | 1.8 |
+| **all** | **75** | **58** | **56** | **72** | **64** | **57** |
+| an edit is live: median | 3.2 s | 2.4 s | 2.3 s | 4.0 s | 6.7 s | 5.5 s |
+| 99th percentile | 9.7 s | 5.6 s | 6.5 s | 12.8 s | 13.5 s | 13.0 s |
+| all placers | 157 | 203 | 190 | 148 | 278 | 285 |
 
-The first four steps stay in one process. Each leaves the simulator driving the real decisions, and can land alone.
+Owners take 30 ms away and add 7. The rows that did not move grow by a fifth to a half. Some of that is the model, whose 17 processes evict each other's caches, and some is real: at 30 a second an edit
+takes 1.2 generations instead of 1.0. Had those rows not grown at all, the thread would take about 50 ms with owners and 41 with the shell moved too. **Even that misses 33.**
+The model also has no HTTP, which is a tenth of the real thread.
 
-| | step | files | what is hard |
-|---|---|---|---|
-| 1 | **A revision for each share of a node's config.** A config becomes the node's own part, and one share for each owner. A controller's `Wanted` joins them. | `routing/configs.py`, `domain/{assignments,holdings,messages}.py`, `device/routes.py` | `custody._is_lost` and `sweeps.py` read a node's one revision as "it has all generations up to this". They need the share's. A returning generation, and tags that are reused, order two owners' shares at one node: a booking is freed only once the node has reported the removal. |
-| 2 | **Reports and tallies by owner.** A controller cuts a report's `generations`, `counts`, `registers`, `waiting` and queues by deployment, and sends each part with the boot and the sequence. | `forwarding/reports.py`, `view/observed.py`, `counts/accounts.py`, `model/count_records.py` | A new boot must end each owner's tally exactly once, also for an owner that was away. It needs a new schema. It also stops a save from encoding every tenant's counts on a node. |
-| 3 | **Bookings.** The gate, sums, tags and `deployments_crossing` read bookings, and no longer generations. | `model/{room,sums,plans}.py`, `routing/router.py`, `view/occupancies.py` | `routing/schedule.py`, `rehearsal.py` and `wishes/walkthrough.py` route other deployments. They stay in placers, which follow the whole log and not the leader's memory. |
-| 4 | **A claim is a question.** The allocator stores "these switches are wanted". Each owner answers for each crossing deployment with a ride-out, a detour or a veto. The claim stands once all have answered, and is withdrawn at a veto. | `draining/{claims,detours,boarding}.py`, `planner.py` | Today one draft tries all detours and is dropped on failure. Answers compete for links, so the allocator must check them together, and book all or none. The rules about who gives way become one queue. |
-| 5 | **Two machines.** `Reconciler` becomes `Allocator` and `Owner`, joined by messages. The simulator runs three owners, and kills, pauses and wakes them. | `reconciler/`, `planner.py`, `tests/simulator/control.py` | Making room, trading, a planned stop and a change of the fabric span owners. Each becomes one procedure of the allocator that *leases* the deployments: their owners propose nothing meanwhile. |
-| 6 | **Processes.** | `control/leading/leader.py`, `control/orchestrator.py`, `control/http/server.py` | See below. Small fabrics keep one owner, in the allocator's process. |
+The four owners together spend about 110 ms on an edit. **Following the log is not the bound:** it costs each of them 4 to 6 ms.
 
-Step 4 is the risk. It replaces the one place where several deployments change in one atomic step, and most fixed-seed tests of tight fabrics will move with it.
+On a real cluster an earlier form ran with two owners, 128 switches, 80 tenants and etcd on three cores. Forty edits, 0.7 s apart, lost none of 4,565 packets. That shows that it works, and says nothing of the rate.
 
-## One address
+## The options
 
-Clients keep the orchestrator's one address. An operator's connection names many deployments, and TLS has state, so a socket cannot be handed to an owner.
-A few *front* processes therefore share the port, end TLS and HTTP, and pass each request by its token or its deployment's name. They keep nothing.
-The allocator must not be that front: HTTP alone was 7% of a burst. Lists and metrics ask all owners. A P4Runtime connection names its deployment in its metadata, and is passed on call by call.
+| | result |
+|---|---|
+| Owners place and route, and the allocator looks at every generation | 72 to 57 ms, before [the single thread became cheaper](one-planner-among-600-tenants.md). That work removed some of the same costs, and left 66 to 61. |
+| An owner gates and rehearses alone, blind to other owners' candidates | 0.9 to 1.3 lost races for each edit, and its rule for who may obstruct whom was inexact. |
+| The allocator places an edit itself after three lost races | It then placed 30 to 50% of them. |
+| **Two tasks, with the allocator's candidates sent along** | Kept. The rules of `admitting/candidates.py` hold unchanged. |
+| Each owner prefers its own part of the switches | 0.3 lost races or fewer, but 2.2 generations for each edit: 84 to 87 ms, and a median of 10 s. [Stripes](stripes-for-placers.md) failed too. |
+| Owners rest while any reprogramming is scheduled | They rested 78% of the time. Now only the scheduled deployments go back to the allocator. |
+| An owner proposes the changed records of a commit or a close | Not built. A close needs the tallies, and checking the records was estimated to cost as much as the step. |
+| Claims as proposals | Not built. A claim changes 5 to 15 deployments at once, so an estimated four in five would be stale. |
+| Owners encode their records | Not built. It is 1 ms. |
+| Owners make configs and follow writes | 2 to 7 ms less, in the model only. A share could no longer be taken back at once, since controllers would hold configs from its owner. |
 
-## What is in place
+## What 30 a second would need
 
-- Admission is one procedure whose slow steps are jobs, so it can move as it is. Only `Candidates.accept` becomes a proposal.
-- The proxy shows the pattern for a helper that is killed or paused, and `child_processes.py` tells a hung one from a starved one.
-- A controller already writes one deployment's routes later than another's, while a large bank is prepared.
+Nothing large is left: only claims cost more than 9 ms. So all of these would have to be divided too, and each is a change of a protocol or a schema. None is built.
+
+| | what is hard |
+|---|---|
+| **A revision for each share of a node's config**, which its controller joins | `custody._is_lost` and `sweeps.py` read a node's one revision as "it has all generations up to this". Reused tags order two shares at one node. Controllers must fence incarnations. |
+| **Reports and tallies by owner** | A new boot must end each owner's tally exactly once, also for an owner that was away. It needs a new schema. |
+| **A claim is a question**, which each owner answers with a ride-out, a detour or a veto | Answers compete for links, so the allocator must book all or none. A silent owner then delays other tenants' reprogrammings. |
+| **Front processes** that end TLS and HTTP, and pass a request to its owner | Lists and metrics must ask all owners. |
+
+The machine is the next limit. An edit on a crowded real cluster takes about 1.7 core-s, so 32 cores carry fewer than 20 a second whatever the leader does. Owners add to that.
+Making an edit cheaper on the one thread, claims first, gains as much and helps with both limits.
+
+## Tests, and what is still wrong
+
+`python -m tests.simulator --owners 3` delays, kills, pauses and wakes owners beside all other faults. `tests/control/test_lost_owners.py` kills and stops a real one.
+
+- **The simulator found one bug of owners.** Once the allocator stopped looking at their deployments, nobody repaired one that a drain had stranded. That broke at least 4 of 80 tight seeds. An owner now refers a repair.
+- With that fix `tests/simulator/test_owners.py` passes: 120 seeds of the plain world, and four of each other one. **Two seeds beyond those still fail**, and their causes are not known.
+  In `--lasting --replay 7` a move leaves a segment with no host. In `--ports --replay 4` a repair overloads a link. The allocator did both itself, but neither was reproduced without owners.
+- The simulator does not notice, in 40 seeds, an allocator that skips the check of a deployment's records. `tests/rollout/test_owners.py` has a case for it.
+- An owner's path does not keep to one placement at a time for each tenant, nor to the rank of first versions. Moves are not given to owners.

@@ -34,7 +34,7 @@ with a leader that costs nothing.
 | | takes off the thread | why, or why not |
 |---|---|---|
 | Owners that take requests, programs, rows and admission | 8 to 18%, less what their mirrors cost | Most of admission is the gate, which stays. A status needs the counts, and a write needs each host's progress. So every owner needs a mirror of the state and of the reports, and a place in each step, since no node may hear of a release before its writer has. Not built. |
-| Owners that take generations too | most of it | The only way to 30 edits a second. [Its design](owners-of-deployments.md) is not built. |
+| Owners that take generations too | most of it | That was the hope. [They were built](owners-of-deployments.md) without reports, counts, configs and claims, and took 10 to 22%. |
 | The whole term in a process: fence, log and blobs | 13 to 19% | The heartbeat would no longer show that the leader lives. The store's room and the blobs in use would have to be mirrored. |
 | **etcd's client in a proxy process** | about two thirds of that | The fence, the heartbeat and the log stay where they are. A lost proxy is an unknown outcome, which the fence was built for. |
 
