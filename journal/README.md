@@ -263,6 +263,7 @@ One that is *superseded in part* says at its top by what.
 - [23,800 fresh seeds before 0.5.0, and a planned stop of 400 deployments](runs/fresh-seeds-before-0.5.0.md)
 - [The promise check on 0.3.0 and 0.4.0](runs/promise-checks-of-0.3.0-and-0.4.0.md)
 - [The promise check on 0.5.0](runs/the-promise-check-on-0.5.0.md)
+- [Leases, windows and full fabrics, checked from outside](runs/leases-and-windows-from-outside.md)
 - [Writes that were lost with a lone owner](runs/writes-lost-with-a-lone-owner.md)
 - [What fresh seeds found in terms and marks](runs/what-fresh-seeds-found-in-terms.md)
 - [What sixty thousand random splits found](runs/sixty-thousand-splits.md)
