@@ -342,4 +342,5 @@ One that is *superseded in part* says at its top by what.
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
+- [A rack restarts with buffered packets](bugs/buffering/a-rack-restarts-with-buffered-packets.md)
 - [Others that have no test](bugs/seen-once.md)

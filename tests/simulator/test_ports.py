@@ -4,7 +4,8 @@ import pytest
 
 from tasuki.forwarding.machine.deliveries import Deliveries
 from tests.simulator.ports import PortMovingWorld
-from tests.simulator.promises import ORDER, BrokenPromiseError
+from tests.simulator.promises import NO_DROPS, ORDER, BrokenPromiseError
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -16,3 +17,16 @@ def test_a_rack_that_waits_for_no_older_packets_is_caught(monkeypatch):
     monkeypatch.setattr(Deliveries, "must_wait", lambda *_: False)
     with pytest.raises(BrokenPromiseError, match=ORDER):
         [PortMovingWorld.of(seed).run() for seed in range(0, 20, 2)]
+
+
+@known_issue("a rack is restarted while it buffers packets")
+@pytest.mark.parametrize(("seed", "storm"), [(0, 1017), (4, 1006)], ids=["with-next-hops", "with-no-copy"])
+def test_an_upgrade_keeps_the_packets_that_a_rack_buffers(seed, storm):
+    world = PortMovingWorld.of(seed)
+    world.rng.seed(storm)
+    try:
+        world.run()
+    except BrokenPromiseError as error:
+        if error.promise != NO_DROPS or "switch_failure" not in str(error):
+            raise
+        expect_once_mended(holds=False)
