@@ -12,6 +12,21 @@ Most figures here were taken while the machine was shared, and rank options rath
 *parking* a packet is now buffering it, and *tidying* is garbage collection. **The first version** that did the main job is commit `b85342e`.
 `check_live.py` and `check_plan.py` are outside checks, of a running cluster and of a plan. They share no code with Tasuki, and are not in this repository.
 
+## Words that only the code uses
+
+The [glossary](../docs/reference/glossary.md) has the others.
+
+| word | meaning |
+|---|---|
+| admin state | Whether a switch is in service, draining, being reprogrammed or drained. |
+| run state | Whether a deployment is running, or where it is in a stop or a start: closing, saving, stopped, starting or opening. |
+| listener | A P4Runtime role for which the nodes keep packet-ins and digests. Its **cursor** says how far it has read in a node's queue. A `tasuki connect` gets them in **parcels**, which it acknowledges. |
+| sealed queue | A queue of packet-ins or digests that its node keeps only until the store has it. |
+| decider | A carried value of a few bits, such as which action ran, that says which other values this packet carries. |
+| relocate | To move buffered packets off a draining switch, to wait on another. |
+| counter epoch | The time since a version last cleared a deployment's counters. Its counts are kept apart from earlier ones. |
+| severed | Of a silent node: probes show that no node in reach gets through to it either. |
+
 ## Decisions
 
 One that is *superseded in part* says at its top by what.
@@ -53,6 +68,7 @@ One that is *superseded in part* says at its top by what.
 - [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
+- [Limits that no design can avoid](decisions/what-no-design-can-avoid.md)
 - [A stalled rollout gives way](decisions/a-stalled-rollout-gives-way.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
@@ -77,7 +93,7 @@ One that is *superseded in part* says at its top by what.
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
 - [One planner among 600 tenants](decisions/one-planner-among-600-tenants.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
-- [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
+- [Owners of deployments](decisions/owners-of-deployments.md), *built, and not kept*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
@@ -247,6 +263,7 @@ One that is *superseded in part* says at its top by what.
 - [23,800 fresh seeds before 0.5.0, and a planned stop of 400 deployments](runs/fresh-seeds-before-0.5.0.md)
 - [The promise check on 0.3.0 and 0.4.0](runs/promise-checks-of-0.3.0-and-0.4.0.md)
 - [The promise check on 0.5.0](runs/the-promise-check-on-0.5.0.md)
+- [Leases, windows and full fabrics, checked from outside](runs/leases-and-windows-from-outside.md)
 - [Writes that were lost with a lone owner](runs/writes-lost-with-a-lone-owner.md)
 - [What fresh seeds found in terms and marks](runs/what-fresh-seeds-found-in-terms.md)
 - [What sixty thousand random splits found](runs/sixty-thousand-splits.md)
@@ -326,4 +343,5 @@ One that is *superseded in part* says at its top by what.
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
+- [A rack restarts with buffered packets](bugs/buffering/a-rack-restarts-with-buffered-packets.md)
 - [Others that have no test](bugs/seen-once.md)
