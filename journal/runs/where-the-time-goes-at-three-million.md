@@ -156,3 +156,49 @@ The host stole about a core in the first run of 9e182ba7. No run lost a packet.
 | worst bytes, at the end | 11, 11, 11 | 11, 11, 11 | |
 
 A burst takes 6 s of all 32 cores, so a free leader alone could not bring it to 2.5 s. Over a third of that is the workers' splitting and placing. The slowest single edits spend 1 s in the split.
+
+## With leases and windows, on a slower host
+
+Commit 74f2449d, at a fresh seed, with `--seconds 300 --edits 100`. It ran three times, in turn with 30 s runs of b46f004e, whose packet path is nearly that of the five minutes above. **Every run of both lost packets.**
+The switches' datapaths computed on 10.4 to 10.8 cores, and on 9.7 to 10.3 with the older code, where the earlier host and seed took 8.7. So the host or the seed is harder by a fifth, and nothing here says which.
+
+| | b46f004e, 30 s | 74f2449d, 300 s | limit |
+|---|---|---|---|
+| core-seconds that the host stole | 255, 69, 17 | 713, 355, 13 | 0 |
+| lost | 10.6%, 8.5%, 1.7% | 4.3%, 2.8%, 0.11% | 0 |
+| lost, in millions | 14.2, 10.4, 1.8 | 39.8, 25.6, 1.0 | 0 |
+| cores | 25.7, 25.8, 25.4 | 23.7, 24.1, 23.2 | 13 |
+| an edit, typical, s | 5.8, 4.3, 2.4 | 1.73, 1.61, 1.48 | 1.0 |
+| the slowest, s | 10.7, 16.4, 4.1 | 7.9, 8.5, 5.3 | 1.0 |
+| the drain, s | 24.6, 21.0, 16.6 | 11.8, 14.0, 12.2 | 1.0 |
+| delay: typical; slowest 1%, ms | 185, 78, 46; 14,108, 16,777, 4,988 | 46, 46, 39; 7,054, 4,194, 623 | 20 |
+
+The two columns differ in length, and each run has one drain. So their shares of loss do not compare, and only the drains do. All of the newer code's loss was `fabric_overload`, and about two thirds of it the largest tenant's.
+
+The quietest run, the third:
+
+| the phases of 74 edits of tables, ms | half | 90% | last |
+|---|---|---|---|
+| read | 116 | 203 | 288 |
+| split | 133 | 264 | 409 |
+| place | 76 | 247 | 506 |
+| drain | 0 | 18 | 288 |
+| reprogram | 1,000 | 1,113 | 1,735 |
+| install | 72 | 140 | 1,215 |
+| flip | 38 | 67 | 1,764 |
+
+| in the 100 s from the drain's start | cores computing | cores in the kernel | threads waiting for a core |
+|---|---|---|---|
+| switches' datapaths | 10.4 | 3.0 | 25.2 |
+| endpoints' datapaths | 0.8 | 2.1 | 3.0 |
+| nodes' Python | 2.3 | 0.5 | 10.2 |
+| controllers, the leader and the store | 1.2 | 0.4 | 1.0 |
+| generator and checker | 1.2 | 1.3 | 0.5 |
+
+**Why the last were last.** Edits 33 and 34 come with the drain, and are among the three slowest of each run. Their installing and flipping wait for nodes that wait for cores.
+With 23 cores in steady use, a drain's 60 core-seconds no longer fit beside the packets. When the packets were lost was not recorded.
+
+So the margin is too thin: a host that is a fifth slower turns none lost into some. Whether [the open window for drains](../decisions/pacing-drains.md#opening-the-window) makes that worse on such a host is not known.
+The older code had the window, and lost more in its one quiet run. The next comparison should be of that setting alone, in runs of equal length.
+
+On another host, in three runs of 45 s each, [the lease](../decisions/a-lease-at-the-ingress.md) alone lost none, on 21.4 to 21.6 cores.
