@@ -50,11 +50,11 @@ class Policy:
 
     pace_above_pps: float = 300_000
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
-    paced_generations: int = 256
+    paced_generations: int = 6
     """No paced generation is laid while this many generations are under way.
 
-    A drain of `kestrel` never has so many. At 6 it takes fewer cores at once and 1.6 times as long, which
-    saves no packet. Lower it only if no core is spare. See journal/decisions/pacing-drains.md.
+    With no limit a drain is quicker where cores are spare, and sheds packets where they are not. See
+    journal/decisions/pacing-drains.md.
     """
     paced_returns: int = 2
     """The lower limit for a return from a detour, which nobody waits for."""
