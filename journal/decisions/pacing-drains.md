@@ -53,4 +53,12 @@ These are single runs of `line_rate`, 36 s at 3 Mpps on 32 virtual cores, of whi
 | 14 | 6.8 s | 3.0 s | 0 | | | |
 | no limit | 4.0 s | 2.2 s | 0 | 10.0 s | 5.8 s | 0 |
 
-The runs differ as much as the settings do, but none shows that the window saves a packet. So it is now 256, which only a drain among hundreds of tenants meets. Returns from detours still go two at a time.
+None of those showed that the window saves a packet on plain `kestrel`, so it was opened to 256. **That was a mistake, made on single runs and a quick host.** On a slower one every five-minute run then lost packets.
+These are runs of 30 s in turn, at 7c52a794, on a host that stole 113 to 407 core-seconds of each.
+
+| generations under way, at most | lost, of about 95 million | slowest of nine edits, s | the drain, s | stolen, core-s |
+|---|---|---|---|---|
+| 256 | 1,307,449; 7,453,018; 5,290,510 | 5.7, 5.8, 5.1 | 10.8, 13.1, 14.2 | 402, 158, 183 |
+| **6** | 0; 11,607 | 1.8, 2.5 | 6.9, 9.4 | 113, 407 |
+
+A third run at 6 was not awaited. So the window is 6 again. A window that opens while no lane's probes come back late might have both gains, and was not tried.

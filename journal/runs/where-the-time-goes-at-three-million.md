@@ -198,7 +198,9 @@ The quietest run, the third:
 **Why the last were last.** Edits 33 and 34 come with the drain, and are among the three slowest of each run. Their installing and flipping wait for nodes that wait for cores.
 With 23 cores in steady use, a drain's 60 core-seconds no longer fit beside the packets. When the packets were lost was not recorded.
 
-So the margin is too thin: a host that is a fifth slower turns none lost into some. Whether [the open window for drains](../decisions/pacing-drains.md#opening-the-window) makes that worse on such a host is not known.
-The older code had the window, and lost more in its one quiet run. The next comparison should be of that setting alone, in runs of equal length.
+So the margin is too thin: a host that is a fifth slower turns none lost into some. These runs had no limit on a drain's generations, and [that made it much worse](../decisions/pacing-drains.md#opening-the-window).
+The limit is back. Five minutes have not been run since.
+
+With `--tangled`, for 24 s and still with no limit, 74f2449d lost 5.0%, 18.5% and none, with 73, 65 and 9 core-seconds stolen. In turn with it b46f004e lost 29.6%, 0.01% and 6.2%, with 54, 18 and 31 stolen.
 
 On another host, in three runs of 45 s each, [the lease](../decisions/a-lease-at-the-ingress.md) alone lost none, on 21.4 to 21.6 cores.
