@@ -176,7 +176,7 @@ def test_what_is_no_program_is_an_input_error(source):
 
 def test_deep_nesting_is_an_input_error():
     value = number(1)
-    for _ in range(MAX_EXPRESSION_DEPTH + 2):
+    for _ in range(MAX_EXPRESSION_DEPTH + 1):
         value = operation("+", value, number(1))
     with pytest.raises(InputError, match=f"nested more than {MAX_EXPRESSION_DEPTH} deep"):
         body(primitive("assign", A, value))

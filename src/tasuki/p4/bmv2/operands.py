@@ -154,7 +154,7 @@ class Scope:
         raw = unwrap(raw)
         self.parts += 1
         if name := raw.op:
-            if depth > MAX_EXPRESSION_DEPTH:
+            if depth >= MAX_EXPRESSION_DEPTH:
                 raise InputError(f"an expression is nested more than {MAX_EXPRESSION_DEPTH} deep")
             if name in _ON_NUMBERS and raw.left:
                 operands = self.expression(raw.left, depth + 1), self.expression(raw.right, depth + 1)
