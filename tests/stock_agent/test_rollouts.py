@@ -4,6 +4,7 @@ import json
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from finsy.proto import p4r
@@ -21,6 +22,9 @@ from tests.support.p4runtime import MODIFY, Controller, connected, document, num
 from tests.support.programs import replicating
 from tests.support.stock import LABS, short_folder
 from tests.support.waiting import eventually
+
+MORE_WRITES_THAN_FIT = 300
+"""A table of the probe program has room for 268 rows."""
 
 
 def test_a_register_and_counters_are_kept_exactly_through_edits_drains_and_reads(rig):
@@ -98,6 +102,23 @@ def test_no_packet_meets_half_a_write_through_edits_drains_and_crashes(new_lab, 
                 heard_all.set()
             for each in work:
                 each.result()
+            assert not tenant.broken_promises()
+
+
+def test_a_writer_that_fills_a_table_with_old_rows_goes_on_and_no_packet_is_lost(new_lab, tmp_path):
+    with short_folder() as folder, ThreadPoolExecutor(2) as pool:
+        fabric = with_stock_switches(faults.FABRIC, folder)
+        with new_lab(fabric, folder), running_cluster(fabric, tmp_path, restart=False) as cluster:
+            tenant, sent_all, heard_all = faults.Tenant(cluster, 0), threading.Event(), threading.Event()
+            work = [pool.submit(tenant.send, sent_all, 50), pool.submit(tenant.receive, heard_all)]
+            try:
+                tenant.write(SimpleNamespace(wait=lambda _: len(tenant.writes) > MORE_WRITES_THAN_FIT))
+                sent_all.set()
+                work[0].result()
+                eventually(lambda: len(tenant.arrivals) == len(tenant.packets))
+            finally:
+                sent_all.set()
+                heard_all.set()
             assert not tenant.broken_promises()
 
 

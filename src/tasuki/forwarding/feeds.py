@@ -53,7 +53,7 @@ class Fed(msgspec.Struct, frozen=True, array_like=True):
     """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`.
 
     With a `next_piece`, it has applied nothing yet, and only asks for that piece. If it `has_failed`, it
-    could not apply the feed, and says only `through` which revision it had come before.
+    could not apply all of the feed, and says only `through` which revision it has come.
     """
 
     number: int
@@ -138,7 +138,10 @@ def choose_revision(carried: int, runner: Stamping, *, stamps: bool = True) -> i
 
 
 def take_feed(feed: Feed, runner: Stamping) -> Iterator[Fed | None]:
-    """Apply a feed in short steps, the last of which gives the answer. One feed at a time."""
+    """Apply a feed in short steps, the last of which gives the answer. One feed at a time.
+
+    `through` follows each record. So if one finds no room, a repeat of the feed applies no earlier one again.
+    """
     replica = runner.replica
     if feed.after == 0 and 0 < replica.through < feed.floor:
         # The records that it lacks have been compacted, and so no longer say what was deleted.
@@ -146,11 +149,12 @@ def take_feed(feed: Feed, runner: Stamping) -> Iterator[Fed | None]:
         yield from replica.publish()
         replica.clear()
     if feed.after is not None and feed.after <= replica.through:
+        replica.floor = max(replica.floor, feed.floor)
         for record in feed.records:
             if record.revision > replica.through:
                 yield from replica.apply(record)
+                replica.through = record.revision
         replica.through = max(replica.through, feed.through)
-        replica.floor = max(replica.floor, feed.floor)
         runner.stamp = max(runner.stamp, feed.stamp)
         yield from replica.publish()
     tables = replica.tables if feed.after is None else ()

@@ -263,6 +263,11 @@ class Feeding:
         )
 
     @property
+    def may_lack_room(self) -> bool:
+        """Whether a host has yet to apply records that it has failed to. Its old rows may be the cause."""
+        return any(host.failures for each in self._audiences.values() for host in each.hosts.values())
+
+    @property
     def generations(self) -> list[Generation]:
         """The generations that packets may enter, now or soon."""
         return [audience.generation for audience in self._audiences.values()]
@@ -480,12 +485,14 @@ class Feeding:
         if host.through is None:
             return Feed(number, generation, host.segment)
         self._fed_nodes.add(host.node)
-        if host.has_failed and host.through >= audience.log.floor:
-            short = _before_its_next_record(host, audience.log, max(host.through, host.covered))
-            if short > host.through or min(stamp, short) > host.stamp:
-                stamp, floor = min(stamp, short), audience.log.floor
-                return Feed(number, generation, host.segment, host.through, short, (), floor, stamp)
         end = audience.end(self.revision)
+        applied = max(host.through, min(host.failed_after, end))
+        if host.has_failed and applied >= audience.log.floor:
+            # What it applied before it failed can go live, and only then can the rows before that be freed.
+            short = _before_its_next_record(host, audience.log, max(applied, host.covered))
+            if short > host.through or min(stamp, short) > host.stamp or host.floor < audience.log.floor:
+                stamp, floor = min(stamp, short), audience.log.floor
+                return Feed(number, generation, host.segment, applied, short, (), floor, stamp)
         records, size_bytes, through = [], 0, end
         for record in audience.log.after(max(host.through, host.covered)):
             changes = {space: each for space, each in record.changes.items() if space.name in host.tables}

@@ -6,6 +6,7 @@ been live for 30 s, and at the promised rate of writes that would be about a gig
 **A large history is forgotten as soon as no packet can need it.** The writer notes the live revision and the
 newest committed generation, and asks for new routes. A packet with an older revision is in that generation
 or an earlier one, or in a later one that resumes packets. Once all of those have closed, there is none.
+A history of any size is forgotten in that way if a switch lacks room for a write, as a stock one soon does.
 
 **A tenant whose histories are full waits** before its next write. That bounds them also while routes cannot
 close. Writes that only make a table larger are entries, and no history.
@@ -79,13 +80,17 @@ class Histories:
             self.large.pop(deployment, None)
         self._review(history.owner)
 
-    def follow(self, deployment: str, generations: Sequence[Generation], live: int) -> int:
+    def follow(
+        self, deployment: str, generations: Sequence[Generation], live: int, *, lacks_room: bool = False
+    ) -> int:
         """Take in each state before any node hears of it. Return a revision that no packet is below."""
         committed = [each for each in generations if each.stage is not Stage.PENDING]
+        if lacks_room and deployment in self._histories:
+            self.large[deployment] = None
         if deployment not in self.large or not committed:
             return 0
         history = self._histories[deployment]
-        if not history.floor and live >= history.lots[0][0]:
+        if not history.floor and (lacks_room or live >= history.lots[0][0]):
             history.floor, history.last_generation = live, committed[-1].number
         if (last := history.last_generation) is not None:
             last = max([last, *(each.number for each in committed if each.number > last and _resumes(each))])

@@ -89,12 +89,13 @@ class Log:
     def count_through(self, revision: int) -> int:
         return bisect_right(self.records, revision, key=_revision_of)
 
-    def is_worth_compacting(self, floor: int) -> bool:
+    def is_worth_compacting(self, floor: int, *, lacks_room: bool = False) -> bool:
         """Say whether compacting up to `floor` may free half as many bytes as the compact records have.
 
         Records are compact if they were compacted, or are large and only insert. What can be freed is the
         other records, and the changes that those supersede. Counting both keeps the log within a fixed
-        multiple of its net effect, whatever the shape of the writes.
+        multiple of its net effect, whatever the shape of the writes. If a switch `lacks_room` for a write,
+        any gain will do.
         """
         compact_records, loose_bytes, rewrites = [], 0, Counter[Space]()
         for record in self.through(floor):
@@ -105,7 +106,7 @@ class Log:
             loose_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
             for space, encoded in () if only_inserts else record.changes.items():
                 rewrites[space] += count_and_start(encoded)[0]
-        if loose_bytes and self.unlogged_bytes > _MOST_UNLOGGED_BYTES:
+        if loose_bytes and (lacks_room or self.unlogged_bytes > _MOST_UNLOGGED_BYTES):
             return True  # Switches keep superseded lists of calls, which may far outweigh the records.
         garbage_bytes = loose_bytes + _superseded_bytes(compact_records, rewrites)
         compact_bytes = sum(record.size_bytes for record in compact_records)

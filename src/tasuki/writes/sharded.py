@@ -43,7 +43,7 @@ class ShardedLog(Log):
     def has_its_base(self) -> bool:
         return bool(self._dividers)
 
-    def is_worth_compacting(self, floor: int) -> bool:
+    def is_worth_compacting(self, floor: int, *, lacks_room: bool = False) -> bool:
         return self.floor < self.source.floor <= floor
 
     def take_base(self, catalog: Catalog) -> None:

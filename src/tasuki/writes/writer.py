@@ -17,7 +17,7 @@ from itertools import islice
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Observed, Situation, Stage, buffers_begun_packets
+from tasuki.rollout import Generation, Observed, Situation, Stage, buffers_begun_packets
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import Plan, plans_of
 from tasuki.writes import log
@@ -245,9 +245,7 @@ class Writer:
             writes.forget_old_notes(situation.now_s)
             if writes.has_garbage:
                 self._to_save[name] = None
-            unneeded = (
-                self._histories.follow(name, generations, writes.feeding.live) if writes.revision else 0
-            )
+            unneeded = self._unneeded(writes, generations) if writes.revision else 0
             if writes.revision and buffers_begun_packets(situation, generations):
                 # Buffered packets may need any of the old rows, however long they wait.
                 writes.live_since.clear()
@@ -420,6 +418,12 @@ class Writer:
 
     # Compacting
 
+    def _unneeded(self, writes: DeploymentWrites, generations: list[Generation]) -> int:
+        """Return a revision that no packet is below, or 0."""
+        live = writes.feeding.live
+        lacks_room = writes.feeding.may_lack_room and _due_for_compacting(writes, live) is not None
+        return self._histories.follow(writes.id, generations, live, lacks_room=lacks_room)
+
     def _consider_compacting(self, writes: DeploymentWrites, unneeded: int, *, is_settled: bool) -> None:
         """Compact what has been live for long, or is known to be `unneeded`, once every host is past it.
 
@@ -436,18 +440,23 @@ class Writer:
             floor = max(samples.popleft()[1], unneeded, feeding.wanted_floor)
         if floor is None and not feeding.wanted_floor:
             return
-        # The log that has waited longest goes first, or one busy log would take every turn.
-        logs = sorted([*feeding.sharded_logs, *writes.logs.values()], key=lambda each: each.floor)
-        if floor is not None and any(each.is_worth_compacting(floor) for each in logs):
+        if floor is not None and _due_for_compacting(writes, floor) is not None:
             feeding.wanted_floor, feeding.is_idle = floor, False
         elif floor is not None:
             self._histories.forget(writes.id, floor)
         if feeding.wanted_floor and feeding.has_reached(feeding.wanted_floor):
             floor = feeding.wanted_floor
-            if (due := next((each for each in logs if each.is_worth_compacting(floor)), None)) is None:
+            if (due := _due_for_compacting(writes, floor)) is None:
                 feeding.wanted_floor = 0
                 self._histories.forget(writes.id, floor)
                 return
             self._compactions[writes.id] = job = Compact(writes.id, due, floor, due.through(floor))
             if len(self._compactions) == 1:
                 self._outputs.append(job)
+
+
+def _due_for_compacting(writes: DeploymentWrites, floor: int) -> Log | None:
+    """The log that has waited longest goes first, or one busy log would take every turn."""
+    logs = sorted([*writes.feeding.sharded_logs, *writes.logs.values()], key=lambda each: each.floor)
+    lacks_room = writes.feeding.may_lack_room
+    return next((each for each in logs if each.is_worth_compacting(floor, lacks_room=lacks_room)), None)
