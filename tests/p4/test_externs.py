@@ -8,6 +8,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Segment
+from tasuki.emulator.engine.digests import MOST_RECORDS, DigestRing
 from tasuki.emulator.engine.memory import WORD_BYTES, words_for
 from tasuki.errors import InputError
 from tasuki.split import ALL_PASSES
@@ -143,14 +144,23 @@ def test_a_ring_gives_its_newest_digests_once_and_counts_those_that_it_overwrote
     program, entries = externs.load(EVERYTHING)
     segment = Segment(program)
     runner, ring = segment.bind(segment.load_bank(entries)), segment.digests[STRANGERS]
-    for now_us in range(1, 10_001):
+    for now_us in range(1, 40_001):
         runner.process(1, frame(0x1000 + now_us), now_us)
     digests, overwritten = emptied(ring)
-    assert [address - 0x1000 for address, _ in digests] == list(range(10_001 - 4096, 10_001))
-    assert (overwritten, ring.has_news, ring.empty()) == (10_000 - 4096, False, ([], 0))
+    assert [address - 0x1000 for address, _ in digests] == list(range(40_001 - MOST_RECORDS, 40_001))
+    assert (overwritten, ring.has_news, ring.empty()) == (40_000 - MOST_RECORDS, False, ([], 0))
 
 
-@pytest.mark.parametrize("earlier", [1, 4090, 4094])
+def test_a_ring_gives_no_stale_record_for_those_that_a_stock_switch_has_overwritten():
+    ring, records = DigestRing([64]), [number.to_bytes(WORD_BYTES) for number in range(1, 11)]
+    ring.copy_in(records[:2], made=2)
+    ring.copy_in(records[2:4], made=4)
+    assert ring.empty(most=3) == (records[:3], 0)
+    ring.copy_in(records[7:], made=10)
+    assert ring.empty() == (records[7:], 4)
+
+
+@pytest.mark.parametrize("earlier", [1, MOST_RECORDS - 6, MOST_RECORDS - 2])
 def test_a_ring_gives_withheld_digests_only_once_they_are_let_out(earlier):
     def make(addresses, *, withhold):
         for address in addresses:

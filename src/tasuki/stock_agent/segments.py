@@ -8,7 +8,6 @@ from collections.abc import Iterator, Mapping
 
 from tasuki import p4
 from tasuki.emulator import engine
-from tasuki.emulator.engine.digests import FIRST_RECORD_WORD
 from tasuki.emulator.engine.direct import RowCounters
 from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, Region
 from tasuki.stock.rows import Room
@@ -83,17 +82,14 @@ class Segment:
                     _add(counters.values, slot, after - before)
 
     def fetch_digests(self) -> None:
-        """The engine's ring has as many records as the switch's, laid out alike."""
+        """A record is laid out alike in the switch's ring and in the engine's."""
         for name, (made, records) in self.slot.digests.items():
             ring, size_bytes = self._engine.digests[name], records.bits // 8
             for _, before, after in self._image.changes(made):
                 places = [number % DIGEST_RECORDS for number in range(before, after)[-DIGEST_RECORDS:]]
                 words = self._switch.read(set(map(records.word_of, places)))
-                for place in places:
-                    start = FIRST_RECORD_WORD * COUNT_BITS // 8 + place * size_bytes
-                    record = records.cell(words[records.word_of(place)], place)
-                    ring.words[start : start + size_bytes] = record.to_bytes(size_bytes, "little")
-                ring.count[0] = after
+                newest = (records.cell(words[records.word_of(place)], place) for place in places)
+                ring.copy_in([each.to_bytes(size_bytes, "little") for each in newest], made=after)
 
 
 def _add(words: memoryview, index: int, amount: int) -> None:

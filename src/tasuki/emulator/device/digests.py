@@ -9,7 +9,7 @@ from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
 from tasuki.emulator.device.tables import Tables
-from tasuki.emulator.engine.digests import DigestRing
+from tasuki.emulator.engine.digests import MOST_RECORDS, DigestRing
 from tasuki.emulator.node import Node
 from tasuki.forwarding import NodeRoutes
 from tasuki.forwarding.controller_queue import Message
@@ -18,7 +18,9 @@ from tasuki.forwarding.node import DIGEST_OVER_RATE
 
 _POLL_S = 0.01
 _SHARE_OF_A_CORE = 0.1
-"""The most of a core that a flood of digests may use. Beyond that, the rings overflow."""
+"""The most of a core that a flood of digests may use. Beyond that, the rings fill, and then overflow."""
+_MOST_IN_A_POLL = 4096
+"""From each ring. A poll holds up the event loop, and the rest after it grows with its work."""
 
 
 class _Source(NamedTuple):
@@ -35,13 +37,14 @@ class DigestCollector:
 
     def follow(self, routes: Mapping[int, NodeRoutes], tables: Tables) -> None:
         """Call this once the node runs exactly these routes. It first empties the rings of the old routes."""
-        self._collect(self._sources)
-        self._sources = {
+        sources = {
             binding.segment: _Source(each.deployment, Origin(version=each.version), rings)
             for _, each in sorted(routes.items(), reverse=True)  # A segment's oldest routes name its version.
             for binding in each.bindings.values()
             if (rings := tables.segments[binding.segment].engine.digests)
         }
+        self._collect([segment for segment, old in self._sources.items() if sources.get(segment) != old])
+        self._sources = sources
         self.close()
         if self._sources:
             self._poll()
@@ -60,17 +63,17 @@ class DigestCollector:
 
     def _poll(self) -> None:
         started_s = time.thread_time()
-        self._collect(self._sources)
+        self._collect(self._sources, most=_MOST_IN_A_POLL)
         rest_s = max(_POLL_S, (time.thread_time() - started_s) / _SHARE_OF_A_CORE)
         self._next_poll = asyncio.get_running_loop().call_later(rest_s, self._poll)
 
-    def _collect(self, segments: Iterable[str]) -> None:
+    def _collect(self, segments: Iterable[str], *, most: int = MOST_RECORDS) -> None:
         for segment in segments:
             deployment, origin, rings = self._sources[segment]
             if not any(ring.has_news for ring in rings.values()):
                 continue
             with self._node.reading_digests():
-                emptied = {table: ring.empty() for table, ring in rings.items()}
+                emptied = {table: ring.empty(most=most) for table, ring in rings.items()}
             for table, (records, overwritten) in emptied.items():
                 widths = rings[table].widths
                 messages = (Message(table, origin, each, segment, widths) for each in dict.fromkeys(records))

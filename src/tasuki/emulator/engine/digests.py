@@ -3,17 +3,21 @@
 The ring begins with the number of digests written so far. Each record holds one digest's values, each padded
 to whole words.
 
+Packets never wait for Python, which may be resting or without a core. So only the ring's size says how large
+a burst is sure to be kept whole.
+
 A digest may reveal a write to a register, so it waits for the standby's receipt just as its packet does. If
 the packet is dropped with its writes, the digest is never released.
 """
 
+import sys
+from collections import deque
 from collections.abc import Sequence
-from itertools import chain
 
 from tasuki.emulator.engine.memory import WORD_BYTES, words_for, zeroed
 
 COUNT_WORD, FIRST_RECORD_WORD = 0, 1
-_MOST_RECORDS = 4096
+MOST_RECORDS = 1 << 14
 _MOST_WORDS = 1 << 16
 
 
@@ -23,7 +27,7 @@ def record_words(widths: Sequence[int]) -> int:
 
 def record_count(widths: Sequence[int]) -> int:
     """Say how many records a ring holds, for a digest whose values have these widths."""
-    return min(_MOST_RECORDS, _MOST_WORDS // record_words(widths))
+    return min(MOST_RECORDS, _MOST_WORDS // record_words(widths))
 
 
 class DigestRing:
@@ -34,8 +38,8 @@ class DigestRing:
         self._view = memoryview(self.words).cast("Q")
         self.count = self._view[COUNT_WORD : COUNT_WORD + 1]
         """The word that has the number of digests made so far."""
-        self._sorted = 0
-        self._let_out: list[range] = []
+        self._sorted = self._first_copied = 0
+        self._let_out: deque[range] = deque()
 
     @property
     def has_news(self) -> bool:
@@ -54,13 +58,32 @@ class DigestRing:
         if numbers:
             self._let_out.append(numbers)
 
-    def empty(self) -> tuple[list[bytes], int]:
-        """Return the records that are not withheld, the oldest first, and how many more were overwritten."""
+    def copy_in(self, newest: Sequence[bytes], *, made: int) -> None:
+        """Take the new records of a switch that has a ring of its own, and has `made` so many in all.
+
+        If that ring has overwritten any, all digests before the `newest` count as overwritten.
+        """
+        first = made - len(newest)
+        if first > self._view[COUNT_WORD]:
+            self._first_copied = first
+        for number, record in enumerate(newest, first):
+            self.words[self._place_of(number)] = record
+        self._view[COUNT_WORD] = made
+
+    def empty(self, *, most: int = sys.maxsize) -> tuple[list[bytes], int]:
+        """Return the oldest records that are not withheld, and how many more were overwritten."""
         self.take_new(withhold=False)
-        spans, self._let_out = self._let_out, []
-        oldest = self._view[COUNT_WORD] - self._record_count
-        numbers = chain.from_iterable(range(max(span.start, oldest), span.stop) for span in spans)
-        words, size, count = self.words, self._record_bytes, self._record_count
-        starts = [FIRST_RECORD_WORD * WORD_BYTES + number % count * size for number in numbers]
-        records = [words[start : start + size] for start in starts]
-        return records, sum(map(len, spans)) - len(records)
+        oldest = max(self._view[COUNT_WORD] - self._record_count, self._first_copied)
+        numbers, overwritten = list[int](), 0
+        while self._let_out and (room := most - len(numbers)):
+            span = self._let_out.popleft()
+            kept = range(max(span.start, oldest), span.stop)
+            overwritten += len(span) - len(kept)
+            numbers += kept[:room]
+            if rest := kept[room:]:
+                self._let_out.appendleft(rest)
+        return [self.words[self._place_of(number)] for number in numbers], overwritten
+
+    def _place_of(self, number: int) -> slice:
+        start = FIRST_RECORD_WORD * WORD_BYTES + number % self._record_count * self._record_bytes
+        return slice(start, start + self._record_bytes)
