@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import pytest
 
+from tasuki import api
 from tests.support.cluster import Rig, running_rig
 from tests.support.p4runtime import Controller, document
 from tests.support.waiting import PATIENCE_S
@@ -37,7 +38,10 @@ class Switch:
             "tasuki-deployment": self.name,
         }
         address = (at or self.rig.leader).removeprefix("http://")
-        return self.stack.enter_context(Controller(address, metadata=metadata.items()))
+        return self.stack.enter_context(Controller(address, metadata=metadata.items(), status=self.status))
+
+    def status(self) -> api.Deployment:
+        return self.rig.client.deployment(self.name)
 
     def primary(self, **keys) -> Controller:
         controller = self.controller(**keys)

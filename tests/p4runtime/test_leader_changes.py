@@ -95,7 +95,7 @@ def test_a_primary_keeps_its_place_while_its_relay_is_cut_off(switch, tmp_path):
 
 def test_each_packet_out_enters_once_though_the_leader_dies_with_some(switch, tmp_path):
     address = switch.stack.enter_context(connected(tmp_path, switch.name))
-    controller = switch.stack.enter_context(Controller(address))
+    controller = switch.stack.enter_context(Controller(address, status=switch.status))
     controller.bid(1)
 
     def send(addresses: range) -> None:

@@ -47,7 +47,7 @@ def relayed(switch, state, role: str):
     relays = []
     address = switch.stack.enter_context(connected(state, switch.name, on_started=relays.append))
     switch.stack.callback(relays[0].send_signal, signal.SIGCONT)
-    controller = switch.stack.enter_context(Controller(address))
+    controller = switch.stack.enter_context(Controller(address, status=switch.status))
     controller.send(arbitration={"device_id": 1, "role": {"name": role}, "election_id": {"low": 1}})
     assert controller.receive().arbitration.status.code == 0
     return controller, relays[0]

@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import math
 import queue
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import grpc
@@ -78,12 +80,21 @@ def codes_of(error: grpc.RpcError) -> list[str]:
 
 
 class Controller:
-    """Its stream is read only when `receive` is called."""
+    """Its stream is read only when `receive` is called. If no message comes, the error shows `status()`."""
 
     stream_lasts_s: float | None = 10 * PATIENCE_S
-    """If it is None, the stream has no deadline, and each wait for a message gets this long instead."""
+    """If it is None, the stream has no deadline."""
+    message_within_s: float = 2 * PATIENCE_S
 
-    def __init__(self, address: str, *, metadata=(), credentials=None, device_id: int = 1) -> None:
+    def __init__(
+        self,
+        address: str,
+        *,
+        metadata=(),
+        credentials=None,
+        device_id: int = 1,
+        status: Callable[[], object] = lambda: "unknown",
+    ) -> None:
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
         options += [("grpc.http2.bdp_probe", 0), ("grpc.max_metadata_size", 8 << 20)]
         if credentials:
@@ -95,6 +106,7 @@ class Controller:
         self.device_id, self.election_id = device_id, p4r.Uint128()
         self._requests = queue.SimpleQueue()
         self._stream = None
+        self._status, self._give_up_s, self._is_closed = status, math.inf, threading.Event()
 
     def __enter__(self):
         return self
@@ -103,6 +115,7 @@ class Controller:
         self.close()
 
     def close(self) -> None:
+        self._is_closed.set()
         self._requests.put(None)
         self._channel.close()
 
@@ -110,17 +123,26 @@ class Controller:
         if self._stream is None:
             options = self.options | {"timeout": self.stream_lasts_s}
             self._stream = self.stub.StreamChannel(iter(self._requests.get, None), **options)
+            threading.Thread(target=self._end_a_long_wait, daemon=True).start()
         self._requests.put(p4r.StreamMessageRequest(**update))
 
     def receive(self) -> p4r.StreamMessageResponse:
-        if self.stream_lasts_s:
-            return next(self._stream)
-        deadline = threading.Timer(10 * PATIENCE_S, self._stream.cancel)
-        deadline.start()
+        self._give_up_s = time.monotonic() + self.message_within_s
         try:
             return next(self._stream)
+        except grpc.RpcError:
+            if time.monotonic() < self._give_up_s:
+                raise
+            late = f"No message came in {self.message_within_s} s."
+            raise TimeoutError(f"{late} The deployment's status: {self._status()}") from None
         finally:
-            deadline.cancel()
+            self._give_up_s = math.inf
+
+    def _end_a_long_wait(self) -> None:
+        """One thread watches all waits, since a timer for each would slow a reader of many messages."""
+        while not self._is_closed.wait(1):
+            if time.monotonic() >= self._give_up_s:
+                self._stream.cancel()
 
     def bid(self, election_id: int) -> p4r.MasterArbitrationUpdate:
         self.election_id = p4r.Uint128(low=election_id)
