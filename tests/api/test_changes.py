@@ -165,3 +165,9 @@ def test_a_row_that_is_made_const_is_a_change():
         table["entries"] = [{"match_key": match, "action_entry": call, "priority": 1}]
         table["initial_entries"] = {"size": 8, "priorities": [1], "const": const}
     assert planned(old, new) == ["table rules"]
+
+
+def test_a_table_is_named_if_only_the_width_of_its_key_changes():
+    old, new = (deployment(100, **keyed_by(("low", "exact", bits))) for bits in (8, 16))
+    details = {change.subject: change.detail for change in changes(old, new)}
+    assert details["table ingress.hosts"] == "key low 8 → 16 bits"

@@ -203,7 +203,15 @@ def _values_of(*names: str) -> Callable[[Any, Any], list[str]]:
 
 
 def _of_programs(old: p4.Program, new: p4.Program) -> Iterator[Change]:
-    tables = list(_compare(_named_tables(old), _named_tables(new), "table", _table_differences))
+    def differences(before: p4.Table, after: p4.Table) -> list[str]:
+        widths = {key.name: old.bits(key.field) for key in before.keys}
+        return _table_differences(before, after) + [
+            f"key {key.name} {widths[key.name]} → {new.bits(key.field)} bits"
+            for key in after.keys
+            if key.name in widths and widths[key.name] != new.bits(key.field)
+        ]
+
+    tables = list(_compare(_named_tables(old), _named_tables(new), "table", differences))
     yield from tables
     yield from _compare(old.arrays, new.arrays, "array", _values_of("kind", "size", "bits"))
     for part in _PROGRAM_PARTS:
