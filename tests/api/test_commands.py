@@ -191,7 +191,9 @@ def test_plan_and_apply_name_each_table_that_writes_keep_different_from_the_file
     same = write(tmp_path, "drifted", deployment(vni))
     assert "differ" not in tasuki(f"apply {same} --wait")
     rig.client.write("drifted", delete=rig.client.entries("drifted").table_entries[:1])
-    assert "no change" not in tasuki(f"plan {same}")
+    planned = tasuki(f"plan {same}")
+    assert "owned_tables" in planned
+    assert not any(misleading in planned for misleading in ("no change", "Go ahead"))
     for size in (None, 32):
         file = write(tmp_path, "drifted", deployment(vni, size=size)) if size else same
         assert all("! step0: 1 missing" in tasuki(f"{command} {file}") for command in ("plan", "apply"))

@@ -308,5 +308,5 @@ def test_the_commands_count_rows(new_switch, tmp_path):
     file.write_bytes(document(switch.vni, **PLAIN.keys(keep_entries=False)))
     assert "written rows of routes: 5 discarded" in said("plan", file)
     assert "It discards 5 written rows" in said("apply", file)
-    assert "Discarded 5 written rows" in said("rollout", "history", switch.name)
+    assert "(Discarded 5 written rows.)" in said("rollout", "history", switch.name)
     assert "It brings back 5 rows" in said("rollout", "undo", switch.name)

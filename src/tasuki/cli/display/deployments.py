@@ -292,9 +292,13 @@ def plan(shown: api.Plan, changes: Sequence[Change], *, is_unchanged: bool = Fal
     yield from reasons(shown.warnings, "yellow")
     if shown.replay:
         yield from trials.replay(shown.replay)
-    yield plain(
-        f"Nothing has changed. Go ahead with `tasuki apply FILE --base-version {shown.base_version}`.", "dim"
-    )
+    if not is_unchanged:
+        advice = f"Go ahead with `tasuki apply FILE --base-version {shown.base_version}`."
+    elif shown.drift:
+        advice = "To make a table equal to the file, list it under `owned_tables` there."
+    else:
+        advice = "There is nothing to apply."
+    yield plain(f"Nothing has changed. {advice}", "dim")
 
 
 def rollout(shown: api.Deployment, version: api.Version, steps: Sequence[api.Event]) -> Lines:
@@ -322,7 +326,7 @@ def versions(found: Sequence[api.Version]) -> Lines:
                 v.author,
                 v.metadata_bytes,
                 f"{v.live_s - (v.arrived_s or v.acknowledged_s):.2f} s" if v.live_s else None,
-                f"{v.message} Discarded {counted(v.discarded_rows, 'written row')}.".strip()
+                f"{v.message} (Discarded {counted(v.discarded_rows, 'written row')}.)".strip()
                 if v.discarded_rows
                 else v.message,
             )

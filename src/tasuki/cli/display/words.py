@@ -76,7 +76,9 @@ def reasons(found: Iterable[api.Reason], colour: str = "red") -> Lines:
         proof = " (proven: no placement exists)" if reason.proven else ""
         yield indented(Text.assemble(plain(f"{reason.code}{proof}: ", colour), plain(reason.message)))
         unnamed = [subject for subject in reason.subjects if subject not in reason.message]
-        if unnamed:
+        if any("," in subject for subject in unnamed) and len(unnamed) <= 12:
+            yield from (indented(plain(subject, "dim"), 4) for subject in unnamed)
+        elif unnamed:
             yield indented(plain(few(unnamed, 12), "dim"), 4)
         if reason.remedy:
             yield indented(plain(reason.remedy, "cyan"), 4)
