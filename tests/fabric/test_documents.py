@@ -108,3 +108,9 @@ def test_yaml_has_its_usual_numbers_and_words():
 def test_a_fault_that_cannot_be_seen_in_the_text_is_named(text, complaint):
     with pytest.raises(InputError, match=complaint):
         parse_document(text.encode(), "It")
+
+
+@pytest.mark.parametrize("comment", ["// Exported today", "/* Exported today */"])
+def test_a_comment_in_front_of_json_is_named_as_the_fault(comment):
+    with pytest.raises(InputError, match="begins with a comment"):
+        parse_document(f'{comment}\n{{\n "name": "lab"\n}}'.encode(), "It")

@@ -209,3 +209,8 @@ def test_a_bad_file_gets_an_error_that_names_the_fault(tmp_path, name, text, com
 def test_an_unknown_source_gets_an_example(source):
     with pytest.raises(InputError, match="topozoo/Abilene"):
         made("import", source)
+
+
+def test_a_lab_with_an_empty_name_is_named_after_its_file(tmp_path):
+    fabric, _ = imported(tmp_path / "ring.yml", LAB.replace("name: lab", "name:"))
+    assert fabric.name == "ring"

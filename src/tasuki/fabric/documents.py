@@ -1,6 +1,7 @@
 """The input formats of fabrics and services, checked at the edge. Every error names its place."""
 
 import difflib
+import re
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import replace
@@ -122,11 +123,14 @@ _NESTED: Mapping[str, type[msgspec.Struct]] = {
     "demand": _Demand,
 }
 _Shape = TypeVar("_Shape", bound=msgspec.Struct)
+_COMMENT_BEFORE_JSON = re.compile(rb"\s*(?:(?://[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)\s*)+[{\[]")
 
 
 def parse_value(text: bytes, what: str) -> Any:
     """Reads JSON or YAML. `what` names it in errors."""
     text = as_utf8(text)
+    if _COMMENT_BEFORE_JSON.match(text):
+        raise InputError(f"{what} begins with a comment. JSON has none, and those of YAML begin with `#`.")
     return (parse_json if text.lstrip().startswith((b"{", b"[")) else parse_yaml)(text, what)
 
 

@@ -124,7 +124,7 @@ def _from_document(document: Mapping[str, Any], path: Path) -> Topology:
     try:
         match document:
             case {"topology": {"nodes": _} as lab}:
-                return _from_containerlab(str(document.get("name", path.stem)), lab)
+                return _from_containerlab(str(document.get("name") or path.stem), lab)
             case {"topology": {"links": _} as network} | ({"hosts": _} as network):
                 return _from_mininet(path.stem, msgspec.convert(network, _Mininet, strict=False))
             case {"nodes": _}:
