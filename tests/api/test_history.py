@@ -229,6 +229,24 @@ def test_an_undo_takes_a_backups_rows_out_again_but_for_those_written_since(
     assert written(client) == {101: 9, 103: 1, 104: 7, 105: 1, 106: 9, 107: 7}
 
 
+@pytest.mark.parametrize("is_edited_since", [False, True])
+def test_an_undo_of_a_restore_brings_back_no_row_that_was_deleted_since(
+    app, command, tmp_path, is_edited_since
+):
+    client, backup = app.client, tmp_path / "backup"
+    client.write("app", insert=[row(LAST, key, 1) for key in (101, 102, 103)])
+    command(f"store backup {backup}")
+    client.write("app", modify=[row(LAST, 102, 9), row(LAST, 103, 9)])
+    command(f"store restore {backup} --only app --yes")
+    client.wait_until_live("app", 2)
+    client.write("app", delete=[row(LAST, 101), row(LAST, 102)])
+    if is_edited_since:
+        app.edit(mark=8, size=65)
+
+    client.wait_until_live("app", client.restore("app", 1).version)
+    assert written(client) == {103: 9}
+
+
 @pytest.mark.parametrize("then", ["restores again", "replaces the entries"])
 def test_an_undo_takes_a_backups_rows_for_no_writes_although_a_later_version_set_them_aside(
     app, command, tmp_path, then

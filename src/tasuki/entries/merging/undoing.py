@@ -178,6 +178,8 @@ class Undoing:
         for each in edits:
             returns = yield from self._keys_returned(space, each, file)
             standing = {key for key in returns if withdrawn.pop(key, None) is None}
+            if each.from_a_backup and each.from_a_backup.is_whole:
+                returned |= standing  # A restore writes its rows after it has set the others aside.
             keys = yield from self.followed_keys(space, each.schema, each.writes.get(space, ()), file)
             due = (
                 key for key, new_key in keys.items() if new_key not in returned and new_key not in withdrawn

@@ -131,8 +131,10 @@ async def _bring_back(
     if remains.strings:
         await leader.change(partial(_with_strings, deployment, remains))
     if known and written:
-        await _note_for_an_undo(context, deployment, written)
+        await _note_for_an_undo(context, deployment, written, is_whole=False)
     count = await _write_again(context, deployment, acknowledged.version, written) if written else 0
+    if known and written:
+        await _note_for_an_undo(context, deployment, written, is_whole=True)
 
     def finish(now: Situation) -> State:
         if (found := intent.find(now.state, name)).id != deployment.id:
@@ -179,12 +181,14 @@ def _with_strings(deployment: Deployment, remains: Remains, now: Situation) -> S
     return state
 
 
-async def _note_for_an_undo(context: RequestContext, deployment: Deployment, written: SetAside) -> None:
+async def _note_for_an_undo(
+    context: RequestContext, deployment: Deployment, written: SetAside, *, is_whole: bool
+) -> None:
     """Say that these rows come with the latest version. As writes they would win over what it replaces."""
     leader, key = context.leader, version_key(deployment.id, deployment.version)
     earlier = leader.state.versions[key].set_aside
     own = SetAside.decode(await leader.blobs.get(earlier)) if earlier else SetAside(written.schema, {})
-    own.from_a_backup = SetAside(written.schema, written.writes)
+    own.from_a_backup = SetAside(written.schema, written.writes, is_whole=is_whole)
     own.returned = Returned(written.schema, {space: list(rows) for space, rows in written.writes.items()})
     own.writes = {**dict.fromkeys(written.writes, Differences()), **own.writes}
     blob = encode(own)
