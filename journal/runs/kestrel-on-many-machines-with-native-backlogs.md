@@ -53,7 +53,22 @@ Its copies were then loaded, but it did not flip. After the 8 s that a lost copy
 
 The last copies were last because each step takes a portion of the moves, and each move needs four or five steps.
 
-### More machines: not answered
+### More machines: no scaling was shown
 
-One run on sixteen, at 3 to 6.5 Mpps with links of 10 Gbit/s, was spoilt: one machine's generator began 4 s late and sent nothing. Among the 45 tenants that it did not touch, only the largest lost packets up to 5 Mpps, but that one did so at every rate.
-One machine had nearly 4 cores stolen. The busiest used 4.7 cores. That tenant has a seventh of all traffic and [one chain on one machine](../decisions/changes-of-machine.md#a-price-for-a-busy-machine), so more machines cannot help it. Four machines were not run.
+b860b839 ran once on each size, with three more machines for the control plane. `kestrel` at seed 7711 had links of 10 Gbit/s, and no edits. Each rate was held for 15 s, and they rose with pauses of 10 s.
+The demand was declared as 8 Mpps on eight and sixteen machines, and 3 Mpps on four. The three runs took about 35 core-hours. No packet came back wrong.
+
+| lost at, in Mpps | 1 | 1.5 | 2 | 3 | 4 | 5 | 6 | most that was delivered | most stolen from one machine |
+|---|---|---|---|---|---|---|---|---|---|
+| four machines | | 2.5% | 1.4% | 12% | | | | 2.8 Mpps | not read |
+| eight | 0 | | 1.1% | 4.6% | 0.01% | 7.7% | 16% | 4.6 Mpps | 5.1 cores of 8 |
+| sixteen | | | 0 | 2.6% | 3.5% | 3.9% | 6.9% | 5.5 Mpps | 4.5 |
+
+The goal was 1.7 times for each doubling, and 8 Mpps on sixteen with none lost. What was delivered grew 1.6 and 1.2 times.
+
+- **The hosts decided more than the rate did.** Eight machines lost 4.6% at 3 Mpps, and 0.01% at 4 Mpps in the next step. A chain is only as quick as its slowest machine, and more machines make a slow one likelier.
+- **On sixteen, one tenant had all the loss up to 4 Mpps.** `tm-02` keeps registers, and stayed near 110,000 packets a second whatever it was offered, with gaps of 2 to 3 s. It was also the worst on four.
+  Two of the sixteen had over three cores stolen. Whether it ran on those, or waited for receipts from another machine, was not traced. That is the next question.
+- **The largest tenant fills its machine from 6 Mpps.** It has a seventh of all traffic and [one chain on one machine](../decisions/changes-of-machine.md#a-price-for-a-busy-machine), so more machines cannot help it.
+- Steps above those in the table are left out. On four they passed the declared demand. On eight and sixteen the fabric had not emptied in the pause, and some generators missed the last step.
+  At 7 Mpps on sixteen, 49,075 packets were counted as `no_path` although nothing had failed.
