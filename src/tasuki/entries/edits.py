@@ -85,7 +85,7 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     from_a_backup: "SetAside | None" = None
     """The rows that were written to the new version to bring it back. An undo takes them out with it."""
     is_whole: bool = False
-    """For `from_a_backup`, whether all its rows were written. Only a later write can then have changed one."""
+    """For `from_a_backup`, whether all its rows were written. Only a later write can then change one."""
 
     @property
     def is_empty(self) -> bool:
