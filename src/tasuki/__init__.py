@@ -1,3 +1,3 @@
 """Tasuki splits P4 programs across a fabric of switches, and changes them without losing a packet."""
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
