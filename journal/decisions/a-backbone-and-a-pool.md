@@ -113,3 +113,15 @@ Any placement prefers a free switch that already holds the segment, so an undo o
 
 With hundreds of small tenants there are more copies than switches, and the pool runs dry. An edit then takes the switches that the fewest others cross.
 [The journal](a-backbone-and-a-pool.md) has the figures.
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### The backbone and the pool
+
+To keep a pool, a deployment's routes cross only its own hosts, its racks' uplinks, and the **backbone**, which on a Clos is a few spines of two or more planes. So an edit frees as many switches as it takes.
+Prices steer edits to the pool, and everything else away from it.
+
+This is only an optimisation. A path goes anywhere if it must, or if that saves over four hops. A fabric of under 100 switches has no backbone, and with hundreds of small tenants the pool runs dry.
+[The journal](a-backbone-and-a-pool.md) has the prices and the figures.

@@ -180,3 +180,13 @@ None of these was a fault of the lease. Probes change the simulator's draws, and
 | `simulator/test_histories.py`, seed 474 | Copies filled a link, whose queue after a cut took 1.9 s. The check gave each packet 1.5 s. | If a packet is missing, it waits for as long as its own deployment's longest queue then takes, and no longer. |
 | `simulator/test_register_mutants.py`, marks left behind | One seed in 300 had caught it, and now none did. | A written scenario catches it. |
 | `test_healing.py`, every copy is silent | Nothing is lost any more. | It asserts that, and expects the wait to fail. |
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Leases
+
+- A port with traffic sends a probe along each lane every 0.2 s, and the last segment answers. The lease lasts 0.8 s from when the probe left, or two round trips on a slow way.
+  An idle fabric sends no probes, so the first packet after a flip, or after 2 s of rest, waits for one round trip (`leases.py`).
+  Only a rack that is about to restart sends without a lease, since its packets would end with it.

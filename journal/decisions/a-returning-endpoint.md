@@ -82,3 +82,12 @@ In the last two, the slow drains had no leader for 18 to 40 s of their time.
 
 **Still open.** About one seed of `--paths` in 400 still fails, where a buffered packet's version or port had gone, or its switch had no way on.
 What is buffered also dies with its switch, and 128 MB do not last long at line rate. [promises.md](../../docs/reference/promises.md) has the list.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Invitations
+
+A rack that the leader cannot reach must not hold up edits. So new generations are committed without it, and its share of the routes is left with its switches.
+They hand that over when the rack answers. It goes straight to the live version, with no leader and no controller (`invitations.py`).

@@ -18,3 +18,12 @@ In random scenarios, a rollout that waited for a cut-off register took another's
 
 **What it cannot do.** The victim needs room while the other still holds what serves. So [one case stays open](../bugs/planner/a-stalled-rollout-keeps-a-rebuild-waiting.md).
 No link is lent while switches are drained for maintenance.
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### Giving way
+
+After a failure, several rollouts may each have reserved the room that another needs. One that has no traffic yet then gives up its room, and is placed again as if every failure had healed.
+It moves into the room that the other leaves, or waits for the failed switches (`rollout/background/deadlocks.py`).

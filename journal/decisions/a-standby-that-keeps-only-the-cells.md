@@ -39,3 +39,12 @@ A placement now counts the hand-overs of its own flip, and at least one for each
 keep off full switches. A switch that only relays one has no reservation.
 
 Laying the routes again once a hand-over has ended would need fewer entries, at the cost of a second generation for each flip. That was not built.
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### Single failures
+
+- While a register's other copy is being drained or reprogrammed, a **cells-only standby** takes its place. That is any switch with enough free SRAM, or else a rack. It keeps the cells and votes, but runs no packets, so it needs no reprogramming.
+  If the owner then fails, no write is lost, but flows wait for a leader. If no second node can keep the cells, the register's flows stop until one can, and `single_failure` says so.

@@ -63,3 +63,35 @@ A node's profile is flat: 34% is messages from neighbours, 15% reports, 12% look
 Fewer wake-ups would need the native thread to answer keepalives, to tell drops from other traffic, and to close entries that only forward.
 
 120 tenants on 128 switches, with two edits a second on four starved cores, collapse with or without these changes. An edit there costs 22 generations, and about 500 packets were lost as `switch_failure` with no fault injected. [The cause](signs-that-a-neighbour-runs.md#an-ended-session-is-no-sign-of-a-fence) was found later.
+
+## Details that southbound.md leaves out
+
+These hold as of 0.7.0.
+
+### From the leader to a node
+
+Configs and reports travel as patches to the last one, so their size does not depend on how many deployments cross a node.
+Whatever a rollout or a repair waits for is sent at once. Drops are reported within 0.5 s, and other counts within 2 s.
+
+### P4Runtime
+
+| call | use |
+|---|---|
+| `StreamChannel` | Arbitration, and then reports, probes and small writes. |
+| `SetForwardingPipelineConfig` | Reprograms. The switch works out each segment's cost itself, and rejects what does not fit. It drops everything for `reprogram_ms`, whether or not it was drained. |
+| `Write` | Routes, commits, and *banks*, which are a version's table entries for one segment. All or nothing. |
+| `GetForwardingPipelineConfig` | A P4Info that the switch generates, with names like `SEGMENT/TABLE`. |
+| `Read` | Each segment's newest bank, without [later writes](../../docs/reference/entries.md), counter arrays, and routes. |
+
+### Who may change a node
+
+A change takes effect only if all four hold at the moment it is applied.
+
+| check | shuts out |
+|---|---|
+| The call bears a proof of the cluster's secret, made for this node. A stream must bring a new proof once a rotation has ended that secret. | strangers on the same machine |
+| It comes on the connection of the primary, which has the highest election id since boot. An id is (the leader's epoch, assignment), and the assignment rises each time the node is handed to a controller. | deposed leaders and controllers, and late calls on an abandoned connection |
+| It names the node's `boot`, drawn at random when the process starts. The leader stores a new boot before it configures it, and a deposed leader can store nothing. | the same, after a reboot has wiped the election id |
+| Its revision is not below the last one applied. | stale configs |
+
+Where the cluster has certificates, both hops also run over mutual TLS.

@@ -85,3 +85,12 @@ A signal of each deployment's whole delay would shed sooner. It was not built, s
 
 The checker counts a slip whenever a flow's counter stops keeping step with its sequence numbers, so each run of shed packets makes one. For one run it was given a rule that allows for shedding at the ingress: between two delivered packets of a flow,
 the counter must rise by exactly one, or by the gap in their numbers. With 1,525,175 of 20 million packets shed, through edits and a drain, there were **no slips.** The usual rule gave about six for each thousand shed. The checker was left as it is.
+
+## Details that datapath.md leaves out
+
+These hold as of 0.7.0.
+
+### How packets move
+
+- What is routine stays native, even a backlog, since Python would make each packet dearer just when the machine is behind.
+  That includes a register's writes and receipts while no role changes. Python takes a register back before it decides anything about it.

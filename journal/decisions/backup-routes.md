@@ -35,3 +35,11 @@ cases of a later run pass, and the seeds that failed are in the tests.
 
 **The cost.** Two failures on one lane leave a dead end until the next generation. Packets were dropped there at
 first, which broke a promise. They are now [parked](parking-at-a-dead-end.md).
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### Routes
+
+- Ports flip in any order, so during a rollout a link is charged each port's larger load, old or new.

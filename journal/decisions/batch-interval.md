@@ -42,3 +42,16 @@ every port takes 40 ms for the next second. Starting from the declared demand wo
 When a machine is full, nearly every deployment gets notices, and each of its endpoints stepped its limits ten times a second, at 540 µs a step. On `kestrel` that is two cores, spent
 when there are none to spare. Three things changed. An endpoint with nothing to limit rests for 0.4 s. It verifies only the longest notice of each subject.
 And it reads the machine's load only if that could lengthen its interval. With `medium` offered 900,000 packets a second on four cores, steps took 32 ms a second instead of 78, and collecting counts 19 instead of 48, once each.
+
+## Details that datapath.md leaves out
+
+These hold as of 0.7.0.
+
+### Batching
+
+| packets a second, on 32 cores | an endpoint reads a port |
+|---|---|
+| 30,000 | whenever a datagram comes |
+| 1 million, at four ports | every 2.5 ms |
+| 300,000, at 400 ports | every 20 ms |
+| 3 million, at 400 ports, or any overload | every 40 ms |

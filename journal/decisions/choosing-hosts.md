@@ -44,3 +44,28 @@ So edits buy quiet with hops, which creep up. [Later](what-creeps.md), copies ca
 
 Failed attempts to pack into a shared switch were the largest cost in a profile at 5,000 switches. After one miss,
 switches as full as that one now wait till last.
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### Placement
+
+| function | what it answers |
+|---|---|
+| `first_limits`, `next_limits` | How large may the compiler make the segments? |
+| `place` | Which copies go where, and what are the primary paths? Or why not? |
+| `make_room` | Which other deployments must move, so that this one fits? |
+| `route` | Given the copies and nodes that are usable now, what are the route entries, with their backups? |
+| `gate` | Does this placement fit the state as it is now? |
+
+### Hosts
+
+A program is first split for the largest model of switch that is plentiful. Rare, large switches then stay free for what needs them, and a deployment can move later without adding a byte.
+If that split cannot be placed, the reason picks the next: smaller segments for a lack of room, and fewer for too many hops or bytes.
+
+Every switch has a price, in hops, so that it can be weighed against a longer route. The price rises with the deployments that its reprogramming would disturb, and with the time that the edit would wait.
+A dynamic programme finds the cheapest chain in some milliseconds. Traffic too large for one link gets several chains side by side, so a segment may have more copies than `copies`.
+
+Where that finds nothing, a **thorough search** follows, for one to four seconds. It chooses hosts and paths together, by branch and bound over a linear programme. Its effort is counted
+and not timed, so a busy machine gets the same answer.

@@ -54,3 +54,11 @@ A counter's cell is raised by the same code as before. A direct counter takes 8 
 | A crashed folder of 0.3.0 showed `switch_failure`. | Its idle racks did not report again, so a rack's last report seemed older than the deliveries of its last packets. | The migration dates all last reports alike. |
 | An upgrade lost three packet-outs. | A rack's record of the packet-outs that had entered did not go to its next process, so an offer under way was given up. | The record goes with the queues, and holds for the same version. |
 | `counts_age_s` was 0.1 s too low, twice in 11,140 readings. | It left out the 0.5 s for which a node keeps a drop. This was read from the record and the code. | It includes that time. |
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Counting losses
+
+- While a node's counts are missing, `switch_failure` is an upper bound, and it falls when they come (`rollout/counts/losses.py`, `settlement.py`).

@@ -96,3 +96,14 @@ A draft holds its room until the rows are compiled, and other tenants' refusals 
 
 The floor for `kestrel` is about 15 ms: scanning the JSON, the walk, and writing 1.3 segments. All the rest is passes over the whole program in Python, of which none
 has a function above 3%. In a chain, 2 of about 4 segments change, so compiling only what changed would gain little. Its layouts and its terms would have to be native code.
+
+## Details that compiler.md leaves out
+
+These hold as of 0.7.0.
+
+### What an edit reuses
+
+An edit's search [starts from the last split](../../docs/design/solvers.md#edits), and only the segments that differ are written and tried. Workers keep a cache for each deployment, which changes no result and which no two tenants share.
+
+As soon as the search has ended, the worker sends the leader a **draft** of the segments. The leader places that, and has idle switches reprogrammed while the worker reads the rows.
+Only the finished build is acknowledged. So a wrong row can be reported after idle switches have begun to load.

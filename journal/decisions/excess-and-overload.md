@@ -138,3 +138,14 @@ A node's stall counts as one of those 4 s, however long it is. So the backlog of
 
 Notices are UDP datagrams to the port number of a node's links, signed with the cluster's secret. A firewall
 between machines must let them through, or overload stands in queues until they overflow.
+
+## Details that datapath.md leaves out
+
+These hold as of 0.7.0.
+
+### Overload
+
+Two signals tell a rack to hold back:
+
+- **A late lease.** A [lease's](../../docs/design/forwarding.md#leases) probe waits for the same cores as its lane's packets. Once an answer is 0.5 s late, the lane gets a **window** of unanswered packets, and the rest wait at the rack, up to 128 MB a port. What is beyond that is `no_path` only if the lane has no lease, and has had no late answer for 4 s. The heaviest lanes give way first, and a light one never does.
+- **A notice.** A probe does not see a link's own queue, deferred packets, or what waits beyond the last segment. A node that is behind tells the racks of the deployments that take most of its time. They lower their ports' rates while notices come (`emulator/node/policing.py`).

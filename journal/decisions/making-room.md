@@ -90,3 +90,15 @@ Route entries are the weak spot. They are known only once the backups are built,
 
 **Later.** In negotiation, past fights were *added* to a switch's price, and after twenty turns they drowned the sign of who was in the way. They now multiply it, as in
 PathFinder. Seed 12 of the three above is found with five of six search seeds, where it was with three. Seeds 219 and 258 are still mostly missed.
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### Making room
+
+So the order of submission matters little. It still can in three ways, none of which holds for `tasuki place`:
+
+- A switch that the fabric cannot do without, such as a rack's only uplink, takes no new copy once traffic crosses it.
+- Two deployments cannot swap places without free room for one of them.
+- A deployment that could move only by adding bytes stays where it is.

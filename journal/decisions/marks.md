@@ -53,3 +53,26 @@ The longest gap between deliveries after a kill was 36 to 125 ms. A program with
 A drain under a queue of 2.6 s reordered nothing at the port.
 
 **Left.** A rack that is paused or cut off with its switches sends its backlog into old routes, where its next packets can overtake it. Those are dropped and counted.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Order at a register
+
+That alone keeps the order (`marks.py`). All other rules only save packets from being dropped:
+
+- The first segment can tell flows apart, so it runs a late packet that only other flows have passed (`flow_order.py`).
+- A flow that has turned to a backup stays there until that fails or new routes come, even if the usual hop returns.
+- Packets that a repair resumes are sorted by their marks, and meet the register before new ones (`waits.py`).
+
+## Details that datapath.md leaves out
+
+These hold as of 0.7.0.
+
+### Marks
+
+A packet's [mark](../../docs/design/forwarding.md#order-at-a-register) costs no bytes. Both ends of a link count each tag's packets, and a **marker** of 22 bytes corrects the count where it would be wrong:
+for a lane's first packet on a link, and after packets were shed or lost.
+
+Steady traffic needs no marker, whatever the program drops or copies. The exception is a program that makes 65,536 copies of a packet ahead of a register, or 256 at each of two places, or 16 at each of four. Each copy then has a marker.

@@ -58,3 +58,13 @@ the excuse narrowed to packets that no surviving node could know of, 4 of 2,000 
   15, on a shared machine), and only links from endpoints are counted.
 
 An endpoint and one of its own switches, both killed before they report, can still hide losses.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Closing
+
+- An entry closes once all its sources have closed and it holds no packet. It then sends `close` to each of its next hops. The graph is acyclic, so closing runs through all of it.
+  A node reports a generation `CLOSED` when its entries have closed, and its neighbours have confirmed all that it sent them, or are dead.
+  That is the proof that a switch is empty, and may be reprogrammed or turned off.

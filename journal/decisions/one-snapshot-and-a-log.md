@@ -55,3 +55,15 @@ The disk is on the packets' path only if the ring is full, and once when a node 
 
 A holder with `copies: 1` had no gate, and logged up to 50 ms after a packet had left. [It now has one](a-lone-holders-log-is-its-follower.md).
 A stopped cluster's backup still brings its own cells back, for [the same reason as before](registers-through-a-restore.md).
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Snapshots and the log
+
+Each member appends every change of its cells, and its vote, to a **log**, before a receipt or a packet relies on it. The change goes first to a mapped file, which outlasts the process.
+It is synced to `disks/NAME/cells` within a second, or at once for a controller's write. A log that has grown is replaced by **snapshots**, the same form in which the store and backups keep registers.
+
+A restarted node replays its log, and hands its cells to the next holders. A page in `/dev/shm` records where the log ends, so a reboot shows, and so does a disk that was set back.
+Such a log's cells can still serve in a recovery, but are no proof that nothing was lost. Meters' buckets are written only at SIGTERM.

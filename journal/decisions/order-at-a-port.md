@@ -29,3 +29,16 @@ An edit does not say which old port a new one stands for. So each new or changed
 ## What failed
 
 The first `--ports` world lost packets in 5 of 80 seeds. It had given two ports one number.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Order at a port
+
+The new routes may be faster than the old. So a `Deliver` holds its packets until the port's older entries have closed, even on another rack (`deliveries.py`).
+
+A backup may be faster than the usual hop, too. So a node leaves a hop that still works only behind a **barrier**: it holds its packets, and sends a message that follows the earlier ones to their ports and comes back (`barriers.py`).
+
+After a failure, earlier packets may be stuck on a silent switch for any time. Later ones then wait 1 s at each such place, or 2 s at their port, and go on.
+The packets that they may have passed are delivered, and counted as `late`.

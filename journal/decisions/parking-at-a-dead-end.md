@@ -146,3 +146,14 @@ Passing to a `Resume` that also waits on that node gains them no time.
 | are on a node out of the leader's reach | None. If one leader has missed the node for 15 s, its next routes order it to drop what it has buffered for over 14 s. |
 
 A superseded `Ingress` whose port has left the endpoint counts what arrives as `no_path`, until it is removed, or a config gives its VNI to another deployment.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### No route
+
+- **Packets wait as near their ingress as they can.** An entry with no way on *refuses* packets, and its sources buffer in its place.
+- **Only the build that began on a packet may finish it.** So a damaged generation is repaired before its deployment flips to other segments. Packets that a failure catches in the flip itself are dropped as `switch_failure`.
+- **Packets wait for a route that may come**, through a switch that is being reprogrammed, or is silent. A drain moves such packets to another switch.
+- **Nothing expires while there is no leader.** The leader orders *sweeps*, which drop as `no_path` what has been buffered for 14 s. The node checks the age itself, so a late or mistaken order costs no younger packet.

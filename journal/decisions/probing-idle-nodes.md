@@ -39,3 +39,17 @@ longer and accuses nobody. The price is that a watcher which is *always* a quart
 silence at all; its own beats then thin out as well.
 
 All figures are single runs on a 32-core machine that was shared with other work.
+
+## Details that southbound.md leaves out
+
+These hold as of 0.7.0.
+
+### Failures
+
+| what fails | how it is known | then |
+|---|---|---|
+| a node is killed | Its connection ends. | It is reported as out of reach, and as dead only once its supervisor finds no process. |
+| a node is silent | It answers no probe for 1.5 s. | The same. It is offered to the other controllers, in case one can reach it. |
+| a node hangs | It uses 5 s of processor time with no progress. | It logs its stack and dies, and is restarted. |
+| a controller | Its connection ends, or its beats stop for 1.5 s, or up to 12 s while it starts or others are failing. | Its nodes are spread over the others until it returns. |
+| the leader | A higher epoch greets the controllers. | Every node reports afresh, and is left as it is until it gets a config. |

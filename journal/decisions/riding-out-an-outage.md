@@ -213,3 +213,15 @@ That checker does not look at order at a port. `tests/emulator/node/test_outages
 - A holder's outage sends the cells whole twice: to the arbiter, and back. Packets wait at the gate during the first.
 - If a failure makes the holders change places during another switch's outage, their flows may wait for that switch.
 - A standby that seals and returns before its owner has heard of that may report itself mended too soon. If the owner then leaves and a commit comes at once, packets wait at the standby for the leader to resume them. One of some 2,500 schedules with a commit showed that.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Planned outages
+
+1. The switch asks its sources to leave it. The request travels back to a node that has another hop, which takes that behind a barrier.
+2. Each source answers behind its last packet. When all have answered, the switch suspends its links, and is empty.
+3. After the outage it gets its routes again, and rebinds. The flows return behind barriers.
+
+A register's owner first yields to its standby. Only one of a register's switches is away at a time, so to the register the outage is one cut link (`outages.py`, `leaving.py`, `switchover.py`).

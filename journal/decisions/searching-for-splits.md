@@ -92,3 +92,15 @@ to be read, and recomputes everything after each move; I did not write an increm
 about 100,000 moves, so even one thirty times faster would miss an edit's second. In a search of one second, 82% is
 now spent in C. There, growing groups took 27% of the whole, and packing stages only 7%, where I had expected
 packing to dominate: it runs only for a move whose cost has been accepted, and its answers are remembered.
+
+## Details that solvers.md leaves out
+
+These hold as of 0.7.0.
+
+### How `default` spends its time
+
+The search must price a cut in a microsecond, so it goes by an estimate: the worst of some sample packets. It runs in rounds, and after each its best split is laid out for real.
+The shortest layout so far is the answer, and a packet that the estimate missed joins the samples.
+
+A round is a fixed number of moves, and the clock only decides whether another starts. So more time is never worse.
+While the best split breaks a limit, the search ignores the clock for about ten seconds' work, so that less time refuses nothing that a few rounds would fit.

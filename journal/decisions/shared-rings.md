@@ -63,3 +63,12 @@ up to 36 MB for each link and not 8, since those packets have left the outbox fr
 A rack sends a host's packets on eight sockets, and ends a train at each change of size. [A patch](shared-rings-trains.patch) lets a packet join any train of its size that no later packet of its flow has passed,
 and hands the kernel each train in one piece. With three tenants at 150,000 packets a second, the racks' sending in the kernel fell from 330 to 250 ns a packet, and their copying rose by 40.
 That is under 1% of a packet's cost, for thirty more lines.
+
+## Details that datapath.md leaves out
+
+These hold as of 0.7.0.
+
+### Shared rings
+
+- Between two nodes of one machine, each direction also has a **ring** of up to 32 MB in shared memory. The sender builds a batch
+  there, and the socket only says where it is. That leaves one copy a hop, while order and failures stay the socket's. If a ring is full, the socket carries the packets.

@@ -107,3 +107,17 @@ just as a bucket does. To go much further, more packets must be under way at onc
 
 In a whole cluster the tables are colder still. `medium` with `--flows 200000 --fill 1000` took 9 µs a packet in all at 450,000 a second, on five cores of a busy machine, and 2.7 of them were lookups in indexes.
 That would be 27 cores at 3 Mpps. The costliest lines of the search were the loads of filters, buckets and rows.
+
+## Details that segments.md leaves out
+
+These hold as of 0.7.0.
+
+### When a segment is compiled
+
+| the segment's bytecode | gets machine code |
+|---|---|
+| under 2,000 instructions, as in `kestrel` | when its routes come, if their demand is 10,000 packets a second or more, and otherwise once it has run 20,000 times on that switch. No edit waits for it. |
+| 2,000 to 40,000, as is usual for p4c's output | during the outage of its reprogramming. With a demand of 10,000 packets a second or more, a new version or copy waits for it, for up to 20 s. |
+| longer | never |
+
+The switch never returns later for it.

@@ -86,3 +86,14 @@ took idle `small` from 0.075 cores to 0.054.
 Packets that come one at a time are dear: 0.29 ms of CPU a hop, for 200 a second over 30 routes of 140 nodes. `perf`
 shows no hot spot. 63% is in the interpreter, spread thinly, 25% in the kernel, and under 1% in the engine. Nearly
 every link is then quiet, so a hop is three wake-ups, and only a longer trust would save two. Nothing was changed.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Silent neighbours
+
+A node sends packets only on a link that it has heard from lately. Otherwise it probes the link, and holds the packets. If the silence outlasts the **fence time**,
+the node ends the session, and the held packets take the backup. So a slow neighbour costs delay and not loss, and most idle links need no heartbeat.
+
+Overload must not be taken for failure, so the node asks the neighbour's machine why it is silent.

@@ -64,3 +64,12 @@ can take the node back until the next one comes. For an endpoint, that cut off i
 Of 2,500 leaderless runs, one dropped two packets. They were half processed when the deployment flipped to other segments, and
 then met two failures. A superseded generation does not rebind, and only their own build could have finished them. They were
 counted as `no_path`, which their flow was not, and are now a `switch_failure`.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Rebinding
+
+A node that was only paused or cut off still has its generations, and carries them again **with no leader**. The two ends of a broken link keep dialling each other.
+On a new session, each promises that its tags still mean what they did, and packets flow once both have promised. A node that has restarted, or has left the generation behind, makes no such promise (`rebinding.py`).

@@ -59,3 +59,22 @@ up before a commit, a standby's return, a repeated hand-over and a witness that 
 - Losing a holder together with the arbiter stops a register until a leader recovers it. That is reported as a loss even if the survivor had every write.
 - If a flip's new holder and its arbiter both fall silent, flows wait for them, although the old holders are in reach. Nobody can know that the new one has not begun.
 - Each register's export has two stamps and its marks: 48 bytes and 16 for each lane, where it had 32.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Registers
+
+- **A holder fails.** The other asks the arbiter, which votes for one holder in each round. The winner sends it the cells, and goes on. Flows wait meanwhile.
+- **A partition.** The side with two members goes on. The other buffers its packets.
+- **A holder returns.** It fetches the cells while packets flow, and the two are paired again in the next round.
+- **A flip.** The new owner starts only once each earlier generation is **concluded**: no write can become visible there any more, and the new owner has all that did.
+
+### Keepers and recovery
+
+At a commit, the old members become the register's **keepers**. They hold on to their cells, and are not called drained, until the new holders have the cells on their disks.
+
+The leader **writes off** a member only if it has lost its copy, was killed and stays down, or has been [given up](../../docs/reference/promises.md#registers-and-counters) by the operator.
+With two members left, nothing is lost. With fewer, the next owner may have to start from the newest copy that is left: a holder's, the arbiter's or the store's.
+That is a **recovery**, and is counted in `register_losses` even if no write was lost (`rollout/routing/custody.py`).

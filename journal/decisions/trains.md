@@ -43,3 +43,14 @@ They take trains too, with no guard. One socket for each tenant held 55 ms of th
 user, which is less than a flip can hold back. Each port now has its own, and the generator runs a little ahead of the nodes.
 On a machine that gave the cluster a fifth of what it needed they still overflowed. Those packets stay unexplained and fail
 the run, and the benchmark says how many of them the fabric had delivered.
+
+## Details that datapath.md leaves out
+
+These hold as of 0.7.0.
+
+### Trains
+
+It does so for a busy port, if all its ports have the same `senders`, and sockets may have 8 MB. For an ordinary user that takes a `net.core.rmem_max` of 4 MB.
+
+But a full socket counts a dropped train as one datagram. So the machine's supervisor watches that socket, and turns the port back to single datagrams once it is a quarter full.
+If it fills all the same, each drop counts as one `endpoint_overload` and 127 `switch_failure`, which is an upper bound.

@@ -127,3 +127,13 @@ A better split is applied in the same way. [The journal](what-creeps.md) has the
 
 All this work has **budgets**, counted in the generations that its detours take: two a second for better splits, one a second for shorter routes, and one in 10 s
 for emptying switches. Better splits and shorter routes also stand back while four edits are on their way, or packets are being shed. Above 300,000 packets a second, those two get a quarter of their budgets and searchers.
+
+## Details that placement.md leaves out
+
+These hold as of 0.7.0.
+
+### Over many edits
+
+- So the leader tidies in the background, by ordinary rollouts.
+  It empties switches that hold only retired segments, applies better splits, and moves a resting deployment if that saves 15% of its hops.
+  This work has budgets, such as one generation a second for shorter routes, and stands back for edits and under load. [The journal](what-creeps.md) has the figures.

@@ -45,3 +45,12 @@ The operator's word that a machine is off confirms nothing. Only a restore gives
 A deployment gets no datagram that came while its VNI was another's. The leader stores who last had each VNI at each rack, and a new owner makes a **transfer**.
 Configs and invitations repeat it until the rack confirms it. The rack then empties its sockets, and counts all that has come on the VNI as `unknown_vni`,
 since it may be either owner's. The version is not live while a silent rack has yet to hear. A VNI's first owner at a rack gets all that a silent rack has kept.
+
+## Details that forwarding.md leaves out
+
+These hold as of 0.7.0.
+
+### Strays
+
+- An endpoint that has restarted reads its sockets before it hears of its ports. So it keeps up to 128 MB of datagrams on unknown VNIs, which enter when their port opens.
+  Once it has a config, it keeps them for 20 s if the config names their VNI, and otherwise for 2 s (`strays.py`).

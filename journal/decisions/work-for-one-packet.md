@@ -46,3 +46,13 @@ another tenant lost 91 packets. I had turned a delay into a weapon.
 tenant got nothing through in the 18 s that I watched. Work is bounded for each packet, and is not reserved for each
 second as a link's bytes are. A node that deadlocks asleep is fenced by its neighbours, but uses no
 processor time and so is not restarted.
+
+## Details that compiler.md leaves out
+
+These hold as of 0.7.0.
+
+### What one packet may cost
+
+- A parser's loop is charged for as many rounds as its stack or the frame allows, or else until `ParserTimeout`, after 16,384 steps.
+  Division, products and variable shifts wider than 64 bits are dear. So are other arithmetic wider than 1,024 bits, and hashes other than CRC-16, -32 and -64, the internet checksum, XOR and identity.
+  Nothing is acknowledged until every segment has been loaded as a switch would load it.

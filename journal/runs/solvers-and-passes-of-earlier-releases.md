@@ -78,7 +78,7 @@ outside checks' `medium --tangled`, with 1.5 s each. The real ones are the corpu
 | `overlay` | 484 | 89 | 323 | 100 |
 
 Each is one run of 0.2.0, and a difference of under about 15 bytes is the search's noise. The plain split caps every figure. The real
-programs did better *without* `park`, which is why the default solver now [tries both](../../docs/design/solvers.md#how-default-spends-its-time) when it has the time.
+programs did better *without* `park`, which is why the default solver now [tries both](../decisions/searching-for-splits.md#how-default-spends-its-time) when it has the time.
 
 ## Random splits on simple_switch
 
