@@ -12,21 +12,6 @@ Most figures here were taken while the machine was shared, and rank options rath
 *parking* a packet is now buffering it, and *tidying* is garbage collection. **The first version** that did the main job is commit `b85342e`.
 `check_live.py` and `check_plan.py` are outside checks, of a running cluster and of a plan. They share no code with Tasuki, and are not in this repository.
 
-## Words that only the code uses
-
-The [glossary](../docs/reference/glossary.md) has the others.
-
-| word | meaning |
-|---|---|
-| admin state | Whether a switch is in service, draining, being reprogrammed or drained. |
-| run state | Whether a deployment is running, or where it is in a stop or a start: closing, saving, stopped, starting or opening. |
-| listener | A P4Runtime role for which the nodes keep packet-ins and digests. Its **cursor** says how far it has read in a node's queue. A `tasuki connect` gets them in **parcels**, which it acknowledges. |
-| sealed queue | A queue of packet-ins or digests that its node keeps only until the store has it. |
-| decider | A carried value of a few bits, such as which action ran, that says which other values this packet carries. |
-| relocate | To move buffered packets off a draining switch, to wait on another. |
-| counter epoch | The time since a version last cleared a deployment's counters. Its counts are kept apart from earlier ones. |
-| severed | Of a silent node: probes show that no node in reach gets through to it either. |
-
 ## Decisions
 
 One that is *superseded in part* says at its top by what.

@@ -16,3 +16,21 @@ Repeats are folded when they are read, and severity follows from the kind, so bo
 Folding a full table for one request takes about 9 ms. Neither was measured in a large cluster.
 
 **Left.** A flood of a kind that is not routine, such as `stranded` from a flapping link, still pushes out its owner's older events.
+
+## Details that api.md leaves out
+
+These hold as of 0.7.0.
+
+### Requests
+
+| request | answer |
+|---|---|
+| `GET /v1/events` | [The timeline](../../docs/reference/api.md#events). Up to 4,096 events, which are stored. Whoever has most loses its oldest, so no tenant can push out another's. Those with an `author` are the audit trail. Up to 4,096 more are of the kind `written`: in each minute, an author's first five writes to a deployment over HTTP, with their rows, or its first over P4Runtime. |
+
+### Events
+
+The *routine* kinds come for each switch or wave: `draining`, `drained`, `reprogramming`, `reprogrammed`, `restarted` and `detoured`.
+When the store of events is full, an owner loses its routine events first, as long as they are at least half of its own.
+
+With `folded=true`, repeats are given as the latest of them, with `count`, `first_at_s` and the `switches` of all. A repeat comes within
+five minutes of the last, and has the same kind, deployment and version. Unless it is routine, it also has the same message. An event with an `author` is never folded.

@@ -15,3 +15,13 @@ While packets were buffered there was no bound at all.
 
 **What it costs.** A tenant that writes 192 MiB while a failure holds its packets or its routes gets 429 until the failure ends. A tenant's deployments are renewed one at a time.
 A new leader does not know of earlier leaders' writes, so for 40 s a tenant may have its quota once for each.
+
+## Details that entries.md leaves out
+
+These hold as of 0.7.0.
+
+### Limits
+
+| | |
+|---|---|
+| One tenant | 2,000 writes or 50,000 rows a second, where eight [usual rows](../../docs/reference/large-tables.md#which-rows-are-quick) of a long batch count as one. Beyond that its writes wait, and after 20 s get 429. Reads have as much again. After a burst of 64 MiB, its writes also wait for what they change, at 16 MiB a second. Usual rows that make a table larger than it has been do not count for that. |

@@ -27,3 +27,11 @@ They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rul
 - Each such row is known by its match. P4 numbers the priorities by the rows' places, so a line that is added or removed gives other lines new priorities.
   They keep their deletions, modifications, counts, rates and buckets. A written row cannot follow if one of them takes its match and its priority.
   An edit that makes a deleted row const brings it back, and counts the deletion as discarded.
+
+### A program's own entries
+
+Each such row is known by its match. So it keeps its deletion, modification, counts and rates when a line that is added gives it another priority.
+
+| the deployment has | `entries` that are not `const` |
+|---|---|
+| JSON and a `p4info`, as from a controller | can all be changed. Their priorities count down to 1, in the order in which they win. `RECONCILE_AND_COMMIT` keeps those that a .p4 file gave, and its `const` entries. |

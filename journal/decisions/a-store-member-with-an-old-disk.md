@@ -69,3 +69,13 @@ ran in that test.
 **If one member's disk is damaged, so that it keeps crashing.** The other two go on without it. They also start without it, unless it may have a write that they lack. After three crashes, and once they hold every write, it starts afresh. Its old files are kept in `disks/NAME/damaged`.
 
 **If a bit changes in one member's database.** No read or write depends on it, since two members must agree. Its supervisor compares its keys with the others' at each start, and then in rounds of 2 MB/s, a minute apart. It then starts afresh, and its old files are kept in `disks/NAME/damaged`. Each key has a checksum, so if etcd copies the damage to a member that lags, those two start afresh in turn, and never the sound one. Until then, or if another member is down, the API may answer 503.
+
+## Details that store.md leaves out
+
+These hold as of 0.7.0.
+
+### A store member that waits
+
+A member that keeps crashing may have a sound disk, and only lack its port or some room. So if its Raft log is the longest of the three,
+the other two start without it only on two conditions: its files are seen to be damaged, and its Raft log shows no commit that
+they lack. Otherwise read `logs/NAME.log`, and remove what makes it crash.

@@ -40,3 +40,16 @@ It kills one victim at each of six steps. Three cores, shared with other tests:
 | the new machine | 107 s | 0 | 0 |
 
 After the first replacement the traffic's copies had left the moving switches. So the last two rows show that the change ends, and little about loss.
+
+## Details that machines.md leaves out
+
+These hold as of 0.7.0.
+
+### Adding a machine
+
+- Once a machine has run `cluster use`, its racks accept or bar an added or removed machine as a sender within a second.
+
+### Moving switches and racks
+
+- A rack that is a register's standby, or has its last copy, blocks its move or an upgrade until another node has the cells, even if drops are allowed.
+- While a rack is moving, an edit that gives it a port waits, or gets 503.

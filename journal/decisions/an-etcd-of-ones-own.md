@@ -35,3 +35,13 @@ The alarm now stays until the leader has measured, and the limits count what was
 ## What is not known
 
 No etcd of 3.6 could be had. Its status is tested on hand-encoded bytes. A version that is being stored when a hidden quota is met, and is larger than the reserve, still fills the store.
+
+## Details that store.md leaves out
+
+These hold as of 0.7.0.
+
+### An etcd of your own
+
+| if your etcd | then |
+|---|---|
+| is before 3.6, and its client port serves only gRPC, as with `--listen-client-http-urls` or behind a proxy | It does not tell its quota, and the leader logs a warning. Run `etcdctl put tasuki/quota-bytes BYTES`. Until then Tasuki assumes etcd's default of 2 GiB, and keeps a reserve of 32 MiB. If etcd is full sooner, Tasuki frees the reserve and sets that key to the size that it met. A version that is being stored just then must fit the reserve. |

@@ -31,3 +31,13 @@ and it has not been measured on a quiet machine.
 **Not done.** Answering without confirming would be cheaper still, but a paused and deposed leader would then
 report an old `version`. A poll still costs far more than it should: at 600 a second, a third of a core or more.
 A request that waits until a version is live would remove polling, but existing clients poll.
+
+## Details that api.md leaves out
+
+These hold as of 0.7.0.
+
+### Requests
+
+| request | answer |
+|---|---|
+| `GET ?until_live=N` | The same, as soon as version N is live at every reachable port, or else after 1 s. With `allow_stale=true` it never waits for counts. While eight or more rollouts are under way, a plain `GET` may also wait for its deployment's flip, for 0.5 s at most. |

@@ -66,3 +66,30 @@ live tests found these:
 Of the last 600 simulated runs (seeds 3000 to 3599), two did not come to rest in time, and none broke another promise. In 3444 a change
 is blocked, and so is its undo, since a deployment has moved onto a link that the change made faster. A first version waits behind it.
 In 3047 a blocked change was undone only shortly before the time ran out. To allow a third fabric during a change would end the first.
+
+## Details that changing-the-fabric.md leaves out
+
+These hold as of 0.7.0.
+
+### Plan and apply
+
+`plan` tries the change with the real placer. `apply` does the same, and **refuses** with the reasons if a deployment would break. Nothing changes then, and it exits with 3.
+A deployment breaks if it would have no room or no path, would pass the new budget or MTU, or cannot do without a switch that must restart. That last is tried for the 100 such switches that are needed most.
+
+A change, a move of nodes or an upgrade that stands still for as long as [a drain may take](../../docs/reference/promises.md#when-a-drain-is-blocked) is shown as blocked too, with what it waits for.
+
+### Limits
+
+- An undo is tried like any change. If deployments have meanwhile taken up what the change added, it can be blocked both ways.
+  Apply a fabric that has what they need from both. Once switches have begun to restart, one of them must shrink or go instead.
+
+## Details that architecture.md leaves out
+
+These hold as of 0.7.0.
+
+### Stops, and changes of the fabric
+
+A [planned stop](../../docs/operating/running.md#a-planned-stop) commits an empty generation, so racks let nothing in. Once the old routes have closed, the registers and counts are stored (`model/run_states.py`).
+
+A reconciler has one fabric for all its life, so a [change of the fabric](../../docs/operating/changing-the-fabric.md) begins a new term of the leader. That term has both the old and the new nodes, and moves everything off what is to go.
+A further term has the new fabric alone (`hardware/changes.py`).

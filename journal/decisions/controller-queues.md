@@ -97,3 +97,40 @@ It also rises if a stream that has sent packet-outs ends with its leader, or wit
 | limit on digests | |
 |---|---|
 | a list | Is sent early once its switch has given 1 MB that is not yet sent. |
+
+### What each call does
+
+| limit | beyond it |
+|---|---|
+| Packet-outs wait up to 14 s for a rack that is down or for routes after a restore, and for any time while Tasuki's own controllers are down. They are shown as `waiting`, and outlast their stream by up to 14 s. Once the rack has been down for 14 s, only 512 wait, and none once it has been dead for 5 s. | The stream gets an error, and they count as `no_path`. If they may have entered, came through a relay, or outlasted their stream or their leader, they count as `switch_failure` and `unknown_fate`. In a planned stop they wait only if they came through a relay. |
+
+### What waits for a controller
+
+Packet-ins wait in a queue at the CPU port's rack, and digests on the switch that made them. A role **listens** from when it gets a primary until that primary leaves
+of its own accord. It goes on listening through a change of leader, and while its `tasuki connect` is cut off or killed. Nothing that waits for a listening role expires,
+so its next primary may get old messages. A slow or absent role delays no other.
+
+A queue outlasts edits, reprogramming, drains, moves, upgrades and planned stops, and an absent controller holds none of them up.
+A rack that moves with its ports, by `--allow-drops`, can lose the packet-ins of its last 2 s. A restore keeps the stored queues. Into another store it brings the backup's digests, and counts its packet-ins as `cpu_unread`.
+
+| a message is lost if | packet-in | digest |
+|---|---|---|
+| it comes too fast: beyond 2,000 packet-ins a second, or when a switch makes digests faster than a tenth of a core can queue them, and 16,384 of one kind are still to be queued. That is at most 512 KB, at 8 bytes or more for each member, and 4,096 digests on a stock switch. | `cpu_over_rate` | `digest_over_rate`, which includes repeats |
+| the queue has 16 MB, at 400 bytes more than each message's size, and it is the oldest | `cpu_unread` | `digest_unread` |
+| its role's primary leaves, and another role listens | `cpu_unread` | `digest_unread` |
+| no role listens, and it is 1 to 4 s old | `cpu_unread` | it waits |
+| it was on its way when a `tasuki connect` died, or the leader of a controller that has none. It may have arrived. | `cpu_unread` | it is sent again |
+| the deployment's queues in the store have 64 MB, reckoned in the same way, and it is in the oldest | `cpu_unread` | `digest_unread` |
+| its node dies with its supervisor or its machine, or is not back 4 s after the leader has heard of its death. The count is [of what waited at the node's last report](../../docs/reference/controllers.md#what-a-crash-hides). | `cpu_unread` | `digest_switch_failure` |
+| its packet wrote to a register, and was dropped because the register's owner was replaced before its standby had confirmed the write | | `digest_switch_failure` |
+| its digest is turned off, or an edit changes its members | | `digest_changed` |
+
+- A role that has been away for over 35 s, and for which a queue has no more room, stops listening.
+
+### What a crash hides
+
+A queue outlasts a crash of its node, although newer messages may then overtake it. If it is lost with its machine, the count is of what
+waited at the node's last report. A node reports every 2 s, while it can reach a leader.
+
+So `count_gaps` rises with each crash of one of the deployment's racks, or of a switch that can make its digests.
+It also rises if a stream that has sent packet-outs ends with its leader, or with a relay that does not return within 35 s.

@@ -114,3 +114,37 @@ A stock `simple_switch` knows neither rule, so on one these segments make no cop
 - When a switch that makes copies fails, `switch_failure` is an upper bound. A packet of which several such copies were lost counts once.
   The same holds if the switch restarts and is reprogrammed before its old routes have closed. A copy that the switch had reported is always counted separately.
   If several such switches fail, or one fails with a neighbour, the bound is all that has left the routes since the earliest of their last reports.
+
+### Groups and sessions
+
+`instance` is what the copy sees as `egress_rid`. A deployment may have 2,048 groups and 1,024 sessions, of 1,024
+replicas each. They are entries like any others: every copy and every pass of a packet meets the same writes. A group or session
+that the program has no way to ask for is kept all the same, and takes no room on a switch. P4Runtime reads it, and
+`tasuki entries list` leaves it out. A later version that does ask gets it, like any [written row](../../docs/reference/entries.md#writes-and-versions).
+
+### The accounts
+
+If a switch that makes copies fails, its next process brings its last counts. Until then, or if they die with its machine, nobody knows how many it had made since its last report. All that its neighbours got from it
+in that time is then counted as `switch_failure`, which is an upper bound. A packet of which several such copies were lost counts once, but a copy that the switch had reported is always counted separately.
+
+| A switch that makes copies | The counts |
+|---|---|
+| is out of reach | `counts_age_s` rises until it answers, is known to be dead, is given up, or leaves the fabric. If it answers, its copies are counted, and `switch_failure` becomes exact. |
+| crashes, and restarts with its counts | They become exact. `count_gaps` rises only if that takes over 4 s. |
+| is given up, or dies with its machine | `count_gaps` rises. Once it has restarted, `replicated` is a lower bound: it includes the unreported copies that the other counts prove. |
+| loses its counts together with a rack | Nobody can tell its unreported copies from the rack's unreported packets. They count as `entered_or_replicated`, which joins the left side of the sum, and is otherwise 0. |
+
+### What it costs
+
+- `simple_switch` parses an ingress clone anew, with the packet's first port. So if the parser goes by `ingress_port`, `instance_type` or a
+  preserved field, an ingress clone of a resubmitted or recirculated packet is **parsed again**, in a pass of its own. That does not count
+  towards `max_passes`. Any other packet spends that pass idle, so room is reserved for twice `max_passes` less one.
+- A packet takes an **envelope** to its next pass, with the preserved fields that something reads. That of an egress clone also has a bit for
+  each header, and what egress reads of headers that are not emitted. The envelope and the worst cut must fit the budget together.
+- Where they do not, what an egress clone needs waits in a **stash** on the switch that made it, and the envelope has only a ticket of 44 bits.
+  `plan` and `apply` then warn `clones_stashed`. The stash is a register, so all packets visit its owner, and all of egress must fit
+  that switch. It holds 4,096 clones. One that is overtaken by so many, or whose owner crashes, is dropped and counted as `clone_lost`.
+- If its clones still keep a program from fitting, and it has no session, they are left out: those from egress first, and then
+  those from ingress. `plan` and `apply` then warn `clones_left_out`, with the line. With a session in its entries, written ones
+  included, it is refused, and so is a write of a session that could do nothing. Each edit of the program tries its clones again.
+  A version that is only split again, as for a drain, keeps the clones that it has.

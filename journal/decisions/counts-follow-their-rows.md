@@ -54,3 +54,13 @@ They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rul
 - Under a narrower key, two rows' masks can become one. Two such written rows get the edit refused. Otherwise the merged row has the count and buckets of one of the two:
     the written row if it stays, or else the file's. Of two rows in the file, it is the one that the new file leaves as it was.
 - An edit of a table's keys counts the lost counts and buckets in `cells_lost`. If it also renames the table, the warning has no count.
+
+### Counts and buckets follow their row
+
+A row whose key changes keeps its direct counter's count, and its direct meter's rates and buckets, through undos and pauses too. No other row gets them.
+Tasuki notes this as `key_changes` in the stored document, and ignores that key in one that is sent.
+A table remembers 512 keys in all, such as 128 edits of four keys, and 262,144 renumbered rows. Beyond that, an edit of its keys gets 422 unless it renames the table's direct counter and meter.
+
+- Under a narrower key, the masks `0xffff` and `0x00ff` both become `0xff`. Two such written rows get the edit refused.
+- If an edit changes a table's keys and some rows' counts or buckets are lost, `plan` and the answer count them in the warning `cells_lost`.
+- While a version with other keys still serves, an insert is refused if it would count there as another row: under a key that has just been widened, write the mask `0xffff`, not `0x00ff`.

@@ -33,3 +33,18 @@ That run showed a fault: routes that had left a spare early were laid again and 
 
 **The cost is redundancy.** At the grant about 50 segments of `full-shared` have one copy, and 5 after 10 s. Before, that was 12, and 2 after 5 s. On `full-packed` about 65 have one, and most stay so until the drain ends.
 If that copy fails, its flows have no path, and their drops are counted. `min_copies: 2` prevents it.
+
+## Details that capacity.md leaves out
+
+These hold as of 0.7.0.
+
+### A drain of a full fabric
+
+Usually a drain waits until all copies on its switches have moved. If they outnumber the idle switches of a [crowded](../../docs/design/placement.md#on-a-crowded-fabric) fabric,
+it waits only for the **cornered** segments, which it would leave with fewer than their `min_copies`. No packet is lost either way.
+
+| a segment that | what happens |
+|---|---|
+| keeps its `min_copies` | The switches are granted, and its spare is rebuilt afterwards. Until then the deployment is `degraded`. If there is no room, its status says why, and the search goes on. |
+| is cornered | It gets just its `min_copies` first, in free room or else in the place of another deployment's spare. That deployment keeps its own `min_copies`, and gets its spare back when there is room. A register's standby is never taken. |
+| still finds no room | The search for room gets its full time, and may add no byte. If it fails, that switch is `blocked`. |

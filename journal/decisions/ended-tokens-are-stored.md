@@ -25,3 +25,12 @@ None was built. They lost by argument.
 ## What cannot be known
 
 A machine with the old file that reaches no leader cannot tell that there was a rotation. Nor can a leader with the old file, on a new store with a backup from before the rotation.
+
+## Details that limits.md leaves out
+
+These hold as of 0.7.0.
+
+### Of failures and operating
+
+- A machine with an old cluster file learns of a token's end from the store or the leader. While it has reached no leader, it shows its own `/metrics?local=true` to that token.
+  If the store is lost, and restored from a backup older than the rotation, the end is recorded again once a machine with the new file leads. So make a backup after a rotation.

@@ -72,3 +72,20 @@ On a loaded machine, with one deployment.
 - *`omit_defaults` shortens an array.* It does not in msgspec, so every row looked as if it had a time-out, of 0 s. The first live test found it.
 - *After its edit, only the updates that asked for it need be planned again.* A `MODIFY` behind the `INSERT` that turned a digest on had been
   judged by the old program, and was `NOT_FOUND`. Giving `simple_switch_grpc` the same batch showed it.
+
+## Details that controllers.md leaves out
+
+These hold as of 0.7.0.
+
+### Digests
+
+| limit | |
+|---|---|
+| for each primary | 50,000 digests a second, in up to 4,000 lists. Each fetch from a switch counts as 250 digests. |
+| a wide digest | Counts once for each 8 members or 256 bytes. |
+| a digest that is slow to encode | Counts ten times. That is any but a struct or a tuple of `bit<W>`, and all in a program that translates a type to strings. |
+| unacknowledged | 65,536 for all of a deployment's digests and roles. Beyond that the oldest may come again. |
+
+### Digests
+
+A digest with no named type, as in `digest(1, {a, b})`, has different names in p4c's P4Info and its JSON. It is found by its members' widths, so two such digests must differ in those, and an edit that changes them turns it off.

@@ -73,3 +73,28 @@ No processor time is reserved, since a program's worst case is far from its usua
 a segment runs for at most 25 ms more than 16 ns for each of its bytes, and for 100 ms at a time. Its further packets are **deferred**: they are held, in order, while other deployments' packets go on, and are run 25 ms at a time, one deployment after another. While the
 switch is behind with its links, deferred packets get half of its time at most. If their queue does not shrink, their own deployment gets notices. If they have not caught up
 while the switch's segments have run for 30 s in all, they are dropped as `hold_overflow`, since they would hold up every drain of that switch.
+
+## Details that api.md leaves out
+
+These hold as of 0.7.0.
+
+### Tenants
+
+A deployment named `acme.shop` belongs to the tenant `acme`, who may call it `shop`. A tenant can name
+nothing outside its prefix, and no other tenant may be given its VNIs, so no request of its own can reveal another's
+deployments. If the operator has put or left one on such a VNI, the tenant learns only that it is in use. It does see the switches that run its segments, and a refusal tells it how much room is free.
+
+- `PUT /v1/tenants/NAME` always gives a new token, and `PATCH` never does. Only a token's hash is stored.
+- Both change only the rights that they name, and leave the tenant's deployments alone.
+- When a token is replaced or removed, its requests that are under way get 401. A version must keep to the rights that hold when it is stored.
+- A change of VNIs gets 412 if it would leave a tenant's port open to other senders than that tenant's own.
+- If `--deliver-to` names hosts off loopback, adding the second tenant gets 412 until `senders` cover every deployed VNI. A tenant whose hosts cannot send has `warnings`.
+
+| a tenant's rights | | left out |
+|---|---|---|
+| `senders` | Up to 32 networks whose hosts may send on its VNIs. Endpoints follow a change within moments, also for what is deployed. They go by the source address, and count what they turn away as `malformed`. All tenants with `senders` may have 512 networks and VNI ranges together. | the cluster's machines, `--vxlan-host` and loopback, as for VNIs of no tenant. While there is at most one tenant, also the `--deliver-to` networks. |
+
+Over any of the three quotas on ports, links and room, the answer is 403 and names the limit. They hold for what the tenant
+submits itself, and one that is lowered takes nothing away. A deployment counts with the largest of its versions that still hold room, and a
+version that must wait for another's rollout to give some up gets 503. A tenant with more than three edits in ten seconds is not
+refused, but its switches are reprogrammed after those of other tenants' edits.

@@ -59,3 +59,48 @@ as good as the compiler.
 
 **Our tangled programs are milder** than the outside ones that they imitate, of which a third were refused.
 They show the same threefold gap between the bare and the guarded form, and we did not tune them further.
+
+## Details that workloads.md leaves out
+
+These hold as of 0.7.0.
+
+### Chains
+
+This family needs `p4c-bm2-ss` on PATH, and `kestrel` takes about ten minutes of CPU time. Each program's P4
+lies beside its JSON in `programs/`. The functions are in `src/tasuki/workload/families/chains/p4`:
+
+| file | functions |
+|---|---|
+| `frame.p4` | The headers, the one struct of metadata that all share, the parser and the checksums. |
+| `tunnels.p4` | VLAN and MPLS removal, the ends of VXLAN and IP-in-IP tunnels, a service header. |
+| `translation.p4` | Source and destination NAT, IPv6 prefix translation, NAT64, a load balancer. |
+| `policy.p4` | Classifier, zone firewall, access lists, source guard, policer, sketch, router. |
+| `egress.p4` | MAC rewriting, remarking, port filters, VXLAN and IPv6 encapsulation, tags and labels. |
+
+A chain uses a function any number of times, some of them behind tests of the metadata. A third of the authors
+always test a header's validity before they use it, a third never do, and the rest do in most functions. An
+edit gives a few tables new entries, or adds, removes or resizes a function.
+
+To add a function, write a control like the others and give it a weight in `chains/__init__.py`. Its entries
+are learnt from the flows, by the names of its parameters: see `families/learning.py`.
+
+### Planted answers
+
+`programs/NAME.v1.answer.json` has the answer's `carried_bytes`, the tables of its `segments`, and a `route`.
+The generator writes those segments itself, with no help from the compiler. It packs each into a switch, runs
+the packets through the chain, and stops if any of that fails. The answer is a split that exists, and a
+compiler may beat it slightly.
+
+Half of the answers use the whole budget, and seven in ten every stage of every switch. `max_hops` is the
+number of segments, or one more where the fabric has no path of exactly that length. `route` is then such a
+path, which shares no switch with another tenant's. A tenant for whom none is left has no `max_hops`. Room for
+the second copies is not planted. Only entries are edited.
+
+### Planted placements
+
+The presets `planted-clos` and `planted-wan` mix four switch models, one of which only forwards. Tenants are added until
+half of the scarcest resource is taken. Each is split for a model drawn at random, and given random hosts and paths, with
+no help from the placer. Every link is then sized at twice its planted load, or twice the median load if that is more.
+So the first versions are known to fit together, and any refusal of one is wrong. Edits grow the programs a little.
+
+`workload.plant` does the same for any fabric, and can also tighten `max_hops` and `route_entries`.

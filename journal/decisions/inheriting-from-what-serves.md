@@ -49,3 +49,25 @@ The rows, arguments and rates that a held undo brings back count as written only
 still bring them back. `keep_entries: true` keeps them, and so does an undo to that version. Likewise a default edit must still have the parameters that a held undo did without.
 
 With no pause, other rows come from the latest version, as reads have shown them. A clearing that a controller has committed still happens if it is paused and overtaken. Only an undo calls it off.
+
+### Registers, counters and meters in an edit
+
+| an edit that | does this |
+|---|---|
+| is an undo | It goes back to the restored version's presets, inherited ones included, and sets each cell whose preset that changes. |
+
+`tasuki plan`, the acknowledgement and the version's status have a warning for each array that loses something: `cells_lost`, `bits_lost`
+or `array_removed`. An undo is an edit like any other, so it does not bring back a register's lost cells or bits. What a counter's lost cells had counted stays in `tasuki counters`, and a cell that a later edit or an undo
+brings back goes on from that count. To start them from 0, clear the whole counter over P4Runtime.
+
+**A version that never served has changed nothing**, whether it was paused, undone or overtaken. The next version takes its cells, shapes and presets from the one
+that serves. It also takes the written rows of anything that the unserved version removed, and needs `accept_loss` again to do without them.
+There is one exception: if a controller has committed a pipeline that clears the state, only an undo calls that off.
+
+| after versions that a pause holds back | starts from |
+|---|---|
+| a default edit | Its own `entries` and the writes that serve, whatever the held files had or their `keep_entries` said. |
+| `keep_entries: true` | The entries as reads show them, and the serving version's for a table that the latest lacks. |
+| an undo of them all | The rows that serve. |
+
+[The journal](#details-that-entriesmd-leaves-out) has the rules for longer chains of held edits and undos.

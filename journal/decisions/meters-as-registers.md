@@ -33,3 +33,11 @@ A value set's members shape the program too: each becomes a case of the parser. 
 present, so a set that could change under it would have to be taken as matching anything. The price is that a controller cannot write one.
 
 Direct meters, and a way for a controller to name a meter or fill a value set, came later: see [externs-on-demand.md](externs-on-demand.md).
+
+## Details that meters.md leaves out
+
+These hold as of 0.7.0.
+
+### What it costs
+
+- A meter that only an earlier version named is no longer named if the new program could not give it rates, unless the edit keeps written ones.

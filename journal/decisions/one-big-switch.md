@@ -116,3 +116,53 @@ Where Tasuki follows `simple_switch_grpc`, whose server is p4lang/PI:
 | Election ids are forgotten with a deployment's last call. The specification keeps them until a restart. | `pi_server.cpp` knows only the ids of open streams. | The P4 tutorials' library always bids 1. It could never write again once finsy had bid its 10, or p4runtime-shell its 2^64. |
 | A packet-out's missing metadata is 0. The specification drops the packet. | `packet_io_mgr.cpp` does the same, for its clients' sake. | The ONOS application of ONF's NG-SDN tutorial leaves its header's padding out. |
 | A `Read` with a `role` also returns what other roles wrote. No role's config can divide the entities. | `pi_server.cpp` never looks at a role. | finsy puts its role in every read, so a monitoring role would see nothing. |
+
+### Without `tasuki connect`
+
+| metadata | |
+|---|---|
+| `idempotency-key` | Optional: a write or a pipeline that is sent again with the same key takes effect once, and gets the same answer, even if that was an error. Only a call that failed as a whole is judged afresh, if it comes with another election id. Keys are kept as for any [write](../../docs/reference/entries.md). |
+
+### What each call does
+
+**`Read`** sees the entries of one moment, and all of a `Write` or none of it. It takes all of the specification's wildcards and filters. The bits that a key's own mask hides are ignored, and read as 0. A row from an entries file may have priority 0, and a clone session id 0, which
+P4Runtime lacks: they can be read, modified and deleted.
+
+| action | |
+|---|---|
+| `VERIFY_AND_SAVE`, `COMMIT` | The first submits and pauses the rollout in one step, and any commit resumes it. `COMMIT` is `NOT_FOUND` if a pause holds only edits. The version starts afresh as with `VERIFY_AND_COMMIT`, and its registers cannot be written before the commit. Unlike on one switch, a write in between [also applies to the version that serves](../../docs/reference/entries.md#writes-and-versions), and must fit it. An edit or a `RECONCILE_AND_COMMIT` before the `COMMIT` replaces the saved config, and starts from the rows, cells and counts that serve. What was written since the save stays, so those rows must be able to [follow](../../docs/reference/entries.md#rows-follow-their-table). |
+
+**Counters** are sums over all copies, and last through moves and edits. A direct counter belongs to its entry's match and
+priority, and starts from 0 when the entry is inserted here, even if the same batch deleted it. It does not count misses. A switch that crashes takes with it
+[the latest counts that nobody has read](../../docs/reference/promises.md#registers-and-counters). While a copy is silent and not known to be dead, reading or setting a counter is `UNAVAILABLE` after 3 s.
+An `INSERT` goes ahead all the same. A row that comes back over HTTP or with an edit may go on from its old count.
+
+**Registers** are read and written between two packets. A write is replicated and handed over as a packet's is, so one that was answered
+[outlasts a crash](../../docs/reference/promises.md#registers-and-counters) if `copies` is above 1.
+
+- A read or a write is answered once the [standby or the arbiter](../../docs/reference/glossary.md#registers) has the cells, and a write once it is also on disk. After 10 s the call is `UNAVAILABLE`, and a write may have been made.
+- A repeat of a write is not made again, however late, within the last 16,384 keys. So never use an `idempotency-key` again for the same register write.
+- During a pause, a read is of the register that serves. It is `FAILED_PRECONDITION` to write a register that the waiting version clears, reshapes or presets anew, or to read cells that only the waiting version has.
+
+**Arbitration** is the specification's, with roles. Each role's primary gets every packet-in. A role's config may be
+Stratum's `P4RoleConfig`, with `receives_packet_ins` and `can_push_pipeline`, and each bid of its primary sets it, or clears it. The highest election id is remembered for as
+long as any call to the deployment is open. A bid for an id that is taken waits 2 s for its holder to leave, so a controller may
+reconnect at once.
+
+**When the leader changes**, `tasuki connect` opens the stream again, repeats its bid, and repeats the calls that were
+under way, for up to 30 s. The controller sees only a delay.
+
+- Each packet-in and each list of digests comes once, when its role's primary is back. Only a controller that has stopped reading its stream may lose some.
+- Packet-outs that were under way are sent again, and each enters once. If the CPU port's rack has crashed meanwhile, or the port has moved to another rack, those that may have entered are left out, and the stream gets an error that says how many. They count as `switch_failure` and `unknown_fate`.
+- The highest election ids are stored, with their roles' configs. So a backup stays a backup and a newcomer does not take the primary's place. While a primary is awaited, the others are told that there is one, and only a higher id takes over at once.
+- An id whose holder has not returned after 35 s is given up. A primary is awaited for as long if its `tasuki connect` is cut off or killed.
+- A call that had begun is finished even if another controller is the primary by now. If it cannot be, it ends as `ABORTED`, and may be partly made.
+- A read that was half sent ends as `UNAVAILABLE`.
+
+### Where `simple_switch_grpc` differs
+
+| `simple_switch_grpc` | the specification, and Tasuki |
+|---|---|
+| It has no registers, and no atomic batches. | Both work. While an atomic batch first turns on a meter or a digest, other writes wait, and are `UNAVAILABLE` after 30 s. A pause ends the batch, and may leave a version that has them off. |
+
+The specification allows both sides of two more differences:

@@ -129,3 +129,13 @@ What has been live for 30 s is **compacted** to each row's last change, so the s
 with the writes. Switches then forget the older rows. Once a tenant has 64 MiB of them, its deployment with most gets new routes, and forgets them as soon as the old routes have closed. The 30 s start again while a switch buffers the deployment's packets. A packet that is still on its way with an older revision
 is dropped and counted as `too_late`, never run wrongly. The log is in the store's ledger, so backups and
 `tasuki store verify` cover it.
+
+### How it works
+
+A write is appended to the deployment's log in the store, so backups and `tasuki store verify` cover it. It then goes to the switches that have the table,
+which keep the old rows beside the new. Once all have it, the first segment gives new packets the new revision, and later segments look their tables up as of that.
+
+After 30 s the log is compacted, so the store grows with the entries and not with the writes. Switches then forget the old rows, or sooner once a tenant has 64 MiB of them.
+A packet that is still on its way with a forgotten revision is dropped and counted as `too_late`, and is never run wrongly.
+
+[The journal](one-revision-for-each-packet.md) has the steps and compares the other designs, and [another entry](writes-are-a-difference-from-the-file.md) the ways to merge.

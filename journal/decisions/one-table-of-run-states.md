@@ -47,3 +47,13 @@ If a rack dies first, the flags asked its switches what it had let in. That is g
 Three failed, all in a start under maintenance. A restore forgot that a drained switch had been recalled. And a start took a silent switch for lost at once if its drain had been asked
 for, and overloaded the way round. Both have tests that are built by hand. In the third, a drain with leave to drop was granted while another switch was dead, and a first version then had no room for its flows.
 That is the drain's doing, and is open.
+
+## Details that running.md leaves out
+
+These hold as of 0.7.0.
+
+### A planned stop
+
+| if | the stop |
+|---|---|
+| packets wait for a silent switch | gives them at least its first 5 s. They are then dropped and counted. |

@@ -19,3 +19,11 @@ does the API's server. Those two are reported as outdated, and the upgrade's mac
 **A wrong first design** counted steps: "go on once all are at step 1". An operator who runs `cluster rotate` on each machine, and not
 once, has three different files, all at step 1. Each machine would then have shown what no other accepts. Labels are made from the
 secret, so such machines wait for good, and `cluster use` refuses the second file in the first place.
+
+## Details that access.md leaves out
+
+These hold as of 0.7.0.
+
+### New secrets and certificates
+
+- When the old secret ends, so does every connection whose other end cannot prove the new one: a link within 20 s, and any other at its next message. The fabric's own links stay open, and lose no packet.

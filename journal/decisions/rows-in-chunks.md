@@ -71,3 +71,8 @@ They hold as of 0.7.0. [The manual](../../docs/reference/large-tables.md) has th
 | Written rows are merged with only those rows that the file changes. | items | `entries/merging/shortcuts.py` |
 | A switch lays out a bank's chunks, and the log's changes, in native code. | words | `emulator/engine/packing.py` |
 | The leader finds each written row's shard, in native code. | encoded changes | `shards/dividing.py`, `entries/_keys.c` |
+
+### Beside other work
+
+The leader's thread decides all writes. While it has any edit to work on, long writes and reads get a tenth of its time.
+Large blobs and large commits go to the store a megabyte or two at a time, with other tenants' in between. [The journal](rows-in-chunks.md) follows a row from the file to a switch.

@@ -104,3 +104,9 @@ So a write that finds its home full costs up to one move for each other shard.
   to the port of its shard. A prefix that reaches across a boundary is copied to the next shard.
 
 All of that follows from the table's present rows alone. The store has the whole table, and nothing about shards but their number and size.
+
+### Limits
+
+| | |
+|---|---|
+| A steered table on a fabric that is nearly full | Its hosts and detours get no [thorough search](../../docs/design/placement.md#hosts). If no place is found, its shards are tried in a row. |

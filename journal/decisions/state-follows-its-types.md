@@ -103,3 +103,20 @@ They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rul
 | only JSON | as far as P4's typing rules, and the source that p4c quotes, show them. An enum with values is seen only where the code names a member, with [a few exceptions](../../docs/reference/limits.md#what-no-design-can-avoid). p4c quotes no parser, and only a statement's first line, so any constant in those may be a member. |
 
 A key that is cast, such as `(bit<8>) meta.kind`, has the type that it is cast to.
+
+### State keeps its meaning
+
+- A file is read in its own version's types. A row or a value set that it leaves as it was, although its numbers would have to change, counts as lost.
+
+| an edit | rows, members and counts | cells of a register |
+|---|---|---|
+| matches a value set's field against another key | Its members are lost, unless both P4Infos give the set the same fields. | |
+
+An edit with such a loss is [refused](../../docs/reference/entries.md#edits-that-lose-data). With `accept_loss`, the lost rows, members and rates are discarded, and an undo brings them back.
+Cells, the counts of a counter that moves, and the file's rows then stay as the numbers that they are.
+
+While two versions run, or one is held back, a write is converted for each. It is refused if it would mean something else in one of them, as is a write to a cell of
+a member that they number differently.
+
+A direct counter that the source leaves unnamed is called `TABLE.counter`, and such an action profile `TABLE.action_profile`. Commands and `crc_entries` call the profile by p4c's name, such as `action_profile_0`.
+A deployment that had one before 0.7.0 keeps its earlier name and id, which Tasuki notes as `kept_names` in the stored document. In a document that is sent, that key is ignored.

@@ -23,3 +23,10 @@ They hold as of 0.7.0. [The manual](../../docs/reference/controllers.md) has the
 - A key or a parameter takes its strings along if an edit renames its type, or gives it another. If a type becomes too narrow for a string's number, the next write of that string gives it another, and rows that an undo
   brings back show the old one in decimal.
 - When a type has no number left, those that no entry has are freed. The entries of an older version that serves count too, and so do discarded ones for the ten versions in which an undo can bring them back.
+
+### Translated types
+
+Numbers last through edits and restarts, even if a key's or a parameter's type is renamed or replaced. If a type becomes too narrow for a string's number, the next write of that string gives it another. When a type has none left, those that no entry has, and that no undo could bring back, are freed, and if that frees none the
+update is `RESOURCE_EXHAUSTED`. A deployment's strings may take 512 KiB, and its controllers' writes are made one batch at a time.
+
+If the program copies a string to or from a port, a replica's `port` and a `watch_port` are strings too, and must be in decimal. Bytes that are not text are still a number.

@@ -45,3 +45,15 @@ One kind of program could not be split again at all: it clones in ingress on a l
 clone. Carrying the whole frame twice is the only right way, and was not built. Leaving all its clones out would end sessions that work.
 So it keeps the clones of its first pass, and those of later passes are dropped and counted as `clone_lost`.
 That now holds only where the parser itself loses the frame. Where only the deparser would change it, twins of the parsed headers are emitted instead (`p4/replication/frames.py`).
+
+## Details that entries.md leaves out
+
+These hold as of 0.7.0.
+
+### Custom CRCs
+
+This is `simple_switch_CLI`'s `set_crc32_parameters`, for `crc8_custom` to `crc64_custom`. `calculation` is p4c's name for a call of
+`hash`, which the warning about a CRC with no parameters gives with its line, or the name of an action selector. All but the polynomial
+default to 0 and false. To change them is an edit of the program. P4Runtime has no message for them, so they stay when a controller
+sets another pipeline, and through an edit with `keep_entries: true` that does not name them. Each stays with its call, even if p4c numbers the calls anew.
+If that call cannot be told from the others, they are left out, and the version has the warning `hash_parameters`.

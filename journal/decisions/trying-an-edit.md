@@ -60,3 +60,25 @@ A replay includes 0.8 s of sampling, and the plan beside it.
 | `tasuki plan --replay` | 3.21 3.13 3.08 | 5.05 4.88 4.61 | 3.23 3.88 3.40 |
 | `tasuki trace FILE` | 0.96 0.87 1.25 | 1.55 1.53 1.56 | 0.88 0.81 0.82 |
 | a guarded bad edit: the command; the bad version live (one run) | 6.8; 1.7 | 14.7; 4.5 | 12.3; 4.5 |
+
+## Details that trying-an-edit.md leaves out
+
+These hold as of 0.7.0.
+
+### How long they take
+
+`python -m benchmarks.api.trying --pps 15000 --seed 5` has a program of about 400 tables. These are three runs, with the whole cluster on 3 cores of a busy machine.
+
+| | over HTTP | by the command |
+|---|---|---|
+| 50 tests | 0.3 to 0.5 s more than a plan without | `tasuki test`: 1.0 to 1.4 s |
+| a plan of an edit | 1.4 to 1.6 s | 3.2 to 4.8 s |
+| the same, with a replay of 10,000 packets | 2.0 to 2.6 s | 3.2 to 3.9 s |
+| a trace of a file | 0.2 s | 0.8 to 0.9 s |
+
+Under a guard, a bad edit of that program was live for 4.5 s, the undo's own rollout included.
+
+### A replay
+
+- A cause is the line after which the two versions no longer agree, on the steps or on any field that both have. Up to 200 packets are traced
+  to find causes, and fewer in a large program. They stand for others that change in the same way, and such a share is shown as "about". A rare cause can hide behind a common one with the same effect.

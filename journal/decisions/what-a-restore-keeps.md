@@ -39,3 +39,37 @@ That a gap in the numbers was harmless. The ten kept versions were the ten highe
 ## What cannot be known
 
 A lost store takes these records with it. The restore says so, and a backup after each end of a token avoids it.
+
+## Details that backups.md leaves out
+
+These hold as of 0.7.0.
+
+### One deployment
+
+- One that still exists gets a new version and keeps its registers. `rollout undo` takes that back, with the backup's rows, but for those that have been changed since.
+- A pause that you asked for stands, and the command says so.
+
+### The whole store
+
+1. The backup is checked against its digests, converted if an earlier release made it, and checked against the cluster's fabric with any change that is under way. If a deployment is placed on a switch
+   that the fabric lacks, or passes its budget, room or links, the restore is refused with the reasons, and nothing changes.
+2. The leader is deposed, and the store's content is replaced in one commit. A restore that is cut short leaves the old content or the new, and an orchestrator leads again. Traffic that it had stopped starts again about 15 s later.
+3. Every deployment is loaded afresh, so a running cluster's traffic stops for a few seconds.
+
+| after a restore | |
+|---|---|
+| deployments, tenants and their rights | Are as in the backup. A deployment that the backup lacks is as if deleted. |
+| version numbers and revisions | Go on from the highest that was given, so the next version may skip some. A deployment that had been deleted skips to above its tenant's deleted ones. |
+| tenants' tokens | Each tenant keeps the last that it was given. One that had been removed comes back with none, until `tasuki tenant rotate`. |
+| `tasuki audit` | Keeps its later lines, and has a `reverted` line for each deployment that lost versions. |
+| maintenance | Goes on, and a drained switch or link stays drained. Requests that only the backup has come back too. |
+| the fabric, the machines, and the operator's token | Stay as they were. But a token that had ended before the backup ends here too, and the restore says so. One machine then gets a new token in its `cluster.json`. Start several with their latest cluster file. |
+| a move, an upgrade or a change of the fabric | Goes on. A switch whose machine has been told to end it stays out of service. A backup that has a port at a rack which is just moving is turned away until it has moved. |
+| machines that are off | As they were just before the restore. If the store was lost, say `tasuki machines off` again. |
+| registers | A deployment whose acknowledged version is the backup's keeps its latest cells. It gets the backup's cells if its version differs, if the backup holds back a version that has served since, if the backup is of a stopped cluster, or if an earlier backup was restored in between. If the switches that have the latest cells are silent or start late, the deployment waits for them, as after any fault. `register_losses` rises unless the cells are known to be the latest: the deployment has kept its own, or the cluster was stopped for the backup, and has stayed so or was stopped again with the same cells. |
+| a rack that is cut off | May go on with its old routes. Writes list its ports as `unreachable_ports`, and `live_version` and drains of its switches wait for it. If it may run a version or a deployment that the restore took away, `live_version` is null meanwhile. |
+| a program's counters | Have the backup's counts, and the later ones that were still on their switches. If there were others, or a pipeline config has cleared the counters since, their `losses` rises. |
+| packets and their counts | A restore first makes a planned stop, so the packets in flight are delivered, and the counts go on. With no leader, those packets are lost, and counted as `switch_failure`. |
+| `count_gaps` | Rises, with an event that says why, if nobody can know how many were inside: the store was lost, the backup is of 0.3.0, or the deployment had been deleted. It also rises if a rack dies before it is heard again, and only what its switches got from it is then counted. |
+
+If a controller is silent during a restore, the leaders' epoch leaps to the time of day in seconds, so that it is above any epoch that the controller has followed.

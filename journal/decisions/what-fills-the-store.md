@@ -119,3 +119,13 @@ Nor did we grow the file at the start, which would flatten the figure and save n
 
 **What is left is the mark, and it settles.** In a soak of 90 minutes etcd used 44.6, 45.6, 45.8, 46.1 and 45.9 MB by fifths, in files of 60.0, 62.0, 63.1,
 63.5 and 63.6 MB. A soak of an hour with a quarter as many of the workload's edits was still filling: 42.3 to 45.4 MB, in files of 54.6 to 61.4.
+
+## Details that store.md leaves out
+
+These hold as of 0.7.0.
+
+### Room in the store
+
+Registers' cells are stored only if a second copy of them fits too. Otherwise `tasuki cluster stop` saves all else, fails and names the register, and the switches keep its cells.
+A register with no standby is then not stored either, so the loss of its owner's disk loses the writes since the last copy that fitted. Under traffic, that copy takes room too.
+The leader logs a warning for each such register.

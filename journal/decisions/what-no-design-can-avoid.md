@@ -13,3 +13,13 @@ Each of these was kept as a limit, and not listed as a bug, for the reason in th
 | A rack has [moved](../../docs/operating/machines.md#moving-switches-and-racks) and its old machine is gone, or its port was taken while the cluster was stopped. | Its VXLAN address changes. What hosts send to the old one is lost, and not counted. | No process of Tasuki gets those datagrams. A rack with ports moves only with `--allow-drops`, and `tasuki up` logs a port that has moved. |
 | A cluster on one machine is stopped. | Another user can listen on its API's port, and be sent a token by Prometheus or `curl`. [Use TLS](../../docs/operating/running.md#one-machine) on a shared machine. | Only a running process holds a port, and over plain HTTP those programs send the token as soon as they connect. |
 | A rotation is held up for 30 s, as by a machine that is down. | The old operator's token is refused before the rotation has ended. | A rotation may wait for ever, and a token that has leaked must end. |
+
+## Details that limits.md leaves out
+
+These hold as of 0.7.0.
+
+### What no design can avoid
+
+| when | what happens |
+|---|---|
+| The process that a controller is connected to dies, be it an orchestrator or `tasuki connect`. | Packet-outs that it had not yet read are lost, and in no count. So are those that an orchestrator had read and not yet counted in the store, which it begins within 0.1 s. `count_gaps` rises if its stream had sent any before. `cpu_unread` can include packet-ins that it had just sent. |

@@ -75,3 +75,20 @@ They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rul
   that is already present, and a delete ignores a row that is missing or const.
 - Custom CRCs' parameters stay through an edit. If p4c has numbered the calls anew, each goes to the call that is most
   like its own, by text, action, input and result. Calls that are alike in all four go by their order. If that cannot be told, they are left out, and the version has the warning `hash_parameters`.
+
+### Writes and versions
+
+- **No edit discards a write that races it.** The write also goes to the coming version, and must fit it. Or it waits for the edit's acknowledgement, as with `keep_entries: false`.
+- Among rows of equal priority, the file's come first, in its order, and inserted rows keep theirs. `keep_entries: true` keeps the present order, and an undo goes back to the restored version's.
+
+A write is judged by the latest version. During a rollout or a pause it is also converted for the versions that still
+serve, and is refused if it cannot follow to one of them, or that has no room. Where two versions run on the same
+switches with different entries, a table holds the rows of both until the rollout ends, and a write needs room beside those.
+
+### Value sets
+
+The members become cases of the parser. So to
+change them is an edit of the program, also when [a controller does it](../../docs/reference/controllers.md#writes-that-edit-the-program). A set counts as
+one row: an edit keeps a controller's members unless the file changes that set. With `keep_entries: true`, a set keeps its members unless the file
+names it. An undo goes back to the restored version's sets.
+Members that are kept [keep their meaning](../../docs/reference/entries.md#state-keeps-its-meaning), and follow an edit that reorders the set's fields.

@@ -115,3 +115,26 @@ a drain and a crash of a shard's host. Each packet was compared with the unsplit
 In the second run the last 160,000 connections were learnt from digests, offered at 20,000 a second. No digest was lost, and 155,022 had come 9.6 s after the start.
 After each run `simple_switch` was given the small tables and the rows that those flows meet, and gave every flow the same frame or drop.
 `simple_switch_grpc` was still not at hand.
+
+## Details that large-tables.md leaves out
+
+These hold as of 0.7.0.
+
+### How long it takes
+
+`python -m benchmarks.writes.large_tables` and `learning`, with a million rows, etcd and 1 s of reprogramming, each on ten or twelve idle cores of an EPYC.
+Each figure is the worst of three runs. [results.md](../../docs/reference/results.md) has another run, with a slower drain and write. A command takes about 0.9 s of its time to start.
+
+| | rows from a file | written rows |
+|---|---|---|
+| a first version, by command | 7.2 s | |
+| an edit of another table, from its submission; by command | 1.7 s; 3.4 s | 1.3 s; 2.3 s |
+| an edit of the large table, the same | 1.9 s; 3.3 s | 2.5 s; 3.4 s |
+| one more row in the file, by command | 2.7 s, or 4.0 s beside a write | |
+| a drain of a host, by command | 2.8 s | 3.3 s |
+| a leader's first `trace`; the next | 0.75 s; 0.03 s | 0.19 s; 0.03 s |
+| rows a second over HTTP; over P4Runtime, with time-outs | | 199,000; 164,000 |
+| one write's p99 | | 12 ms |
+| learning 20,000 connections a second: learnt; p99 until live | | all; 1.2 s |
+
+With five million rows in a file, on three busy cores, an edit of code took 10 s and the first trace 5 s. A leader that holds 13 million rows takes 8 GB.

@@ -85,3 +85,18 @@ The workloads have 60 edits. Other work filled the machine's other cores. The ta
   Those causes are inferred from the times alone. The losses of 38 and 2 were not looked into.
 - Three acknowledged versions took up to 72 s to go live, not counting the time under faults. One waited for room on a path, and one for switches to drain. That was not traced further.
 - The five undecided drains were not traced. One of the ready drains had no switches.
+
+## Details that workloads.md leaves out
+
+These hold as of 0.7.0.
+
+### Full fabrics
+
+Tenants are added until their tables, each counted once for each of two copies, take 80% of all SRAM, or `--sram-percent`. Exact tables are
+enlarged, so that SRAM is what every family runs out of. Links have room to spare. In an edit of tables, some tables also swell or shrink,
+and the fabric stays within about a point of its fill. A few tenants make most edits. Every 25th edit needs more SRAM than the others leave in the whole
+fabric, and `expect.json` lists it.
+
+`witness/FILE.json` proves that each other version fits: it has the `metadata_bytes`, each segment's layout on its hosts, and the routes. A greedy
+placer makes it. That cuts in source order with whole fields, wherever a switch is full, so its bytes are easy to beat. An edit's new segments fit beside
+the version that serves, and nobody else moves.

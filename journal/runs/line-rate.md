@@ -106,3 +106,22 @@ cluster only.
 It takes 1.9 cores at 1 Mpps. Datagrams of one size cross the kernel as one (UDP GSO and GRO), which is why a
 port's packets of one 10 ms tick share a size. That is kinder to endpoints than hosts that send one datagram at a
 time. Flows are the workload's 64 for each deployment, so tables' rows stay in cache.
+
+## Details that traffic.md leaves out
+
+These hold as of 0.7.0.
+
+### What it sends
+
+Flows are the packets of the workload's `vectors/`, which also say what is right. Each demand is shared among
+its flows by Zipf's law. Frames come in three sizes whose mean is the demand's, by padding before their last 16
+bytes, unless padding changes what the first version does. Those 16 bytes hold the flow, a sequence number, the
+time, and the oldest version allowed, so whoever receives a packet can judge it alone.
+
+### More flows, and full tables
+
+- The tenants share the flows equally. A new one is one of the workload's own, from another source address and port.
+  Where a program's register has too few cells to give each flow its own, its counts go unchecked.
+- Each table is filled to so many rows, or to three quarters if it is smaller, or as far as its key allows. The new
+  rows are random, so packets hit them in narrow and in ternary tables, and mostly miss them in wide exact ones.
+- The vectors are recorded again, by the unsplit program on the switches' bytecode machine.

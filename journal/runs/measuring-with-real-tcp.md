@@ -140,3 +140,22 @@ bytes is close to overload.
   does it charge Ethernet's 24 bytes of preamble, checksum and gap, which would make the shares a little smaller.
 - Where propagation or the server takes most of a call's time, as on a fast and idle network, the changes
   will be far smaller. The changes in goodput do not depend on that.
+
+## Details that real-hosts.md leaves out
+
+These hold as of 0.7.0.
+
+### What TCP sees
+
+`unshare -rn python -m tests.live.real_hosts` echoes three streams of up to 4 Mbit/s through both programs. Meanwhile
+it edits the firewall, which moves its registers; edits the balancer's tables; and drains the registers' owner
+and every switch that runs the balancer. Five runs of each kind, with an earlier release on a shared machine:
+
+| | dropped, reordered, reset | resent during the changes | resent with nothing changing |
+|---|---|---|---|
+| by default | 0 | 0 of 26,691 segments | 8 of 24,968 |
+| `--exact-timing` | 0 | 102 of 113,798 | 8 of 57,778 |
+
+Every resent segment was a tail loss probe for data that had arrived. With a round trip of 3 ms, Linux sends
+one after less than 10 ms of silence, and on a busy machine a change can delay a packet that long. That can
+happen by default too, but seldom does.
