@@ -164,5 +164,3 @@ under way, for up to 30 s. The controller sees only a delay.
 | `simple_switch_grpc` | the specification, and Tasuki |
 |---|---|
 | It has no registers, and no atomic batches. | Both work. While an atomic batch first turns on a meter or a digest, other writes wait, and are `UNAVAILABLE` after 30 s. A pause ends the batch, and may leave a version that has them off. |
-
-The specification allows both sides of two more differences:
