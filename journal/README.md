@@ -2,11 +2,42 @@
 
 Why Tasuki is as it is. [docs/](../docs) says what is true now, and [results.md](../docs/reference/results.md) has the latest figures.
 
+## Start here
+
+These twenty decisions matter most. Read in this order, they explain the system.
+
+| | decision | the question that it settles |
+|---|---|---|
+| 1 | [A frame that stays as it arrived](decisions/a-frame-that-stays-as-it-arrived.md) | How can a segment go on from the last one without being told which headers the packet has? |
+| 2 | [Any value in any room](decisions/any-value-in-any-room.md) | How do values cross a cut in bits that the packet no longer needs? |
+| 3 | [Searching for splits](decisions/searching-for-splits.md) | Which of five designs finds the cheapest cuts in a few seconds? |
+| 4 | [Starting an edit from the last split](decisions/edits-from-the-last-split.md) | How does an edit change few segments, without its bytes creeping up? |
+| 5 | [Choosing hosts](decisions/choosing-hosts.md) | Which switches get the segments, on any graph? |
+| 6 | [A backbone and a pool](decisions/a-backbone-and-a-pool.md) | How do some switches stay free to be reprogrammed at once? |
+| 7 | [One mechanism for every change](decisions/one-mechanism-for-every-change.md) | How do edits, drains and repairs all avoid losing or mixing a packet? |
+| 8 | [One state machine for the leader](decisions/one-reconciler.md) | Where are decisions made, so that a simulator can run the real ones? |
+| 9 | [Acknowledging only what can finish](decisions/rehearsing-a-rollout.md) | How does the leader know that an edit will not wait for ever? |
+| 10 | [Riding out an outage](decisions/riding-out-an-outage.md) | How can a switch be reprogrammed without new routes for all who cross it? |
+| 11 | [One revision for each packet](decisions/one-revision-for-each-packet.md) | How does a packet meet the same table entries on every switch? |
+| 12 | [Terms and an arbiter](decisions/terms-and-an-arbiter.md) | Which copy of a register goes on after a partition? |
+| 13 | [Two members have each shown write](decisions/two-members-have-each-shown-write.md) | When may a packet that wrote to a register leave? |
+| 14 | [Marks](decisions/marks.md) | How does a register meet each flow in order, with no clock and no added byte? |
+| 15 | [A lease at the ingress](decisions/a-lease-at-the-ingress.md) | What stops a rack from sending into a failure that it has not heard of? |
+| 16 | [Slow or dead](decisions/slow-or-dead.md) | How is a frozen switch told from one that waits for a core? |
+| 17 | [Election and fencing from one key](decisions/one-chain-of-writes.md) | Why can a deposed leader write nothing? |
+| 18 | [A store member with an old disk](decisions/a-store-member-with-an-old-disk.md) | How is etcd kept from losing an acknowledged write? |
+| 19 | [Taking Python off the packet's path](decisions/datapath.md) | What must be native to carry millions of packets a second? |
+| 20 | [Owners of deployments](decisions/owners-of-deployments.md) | Why is the leader still one thread? Dividing it was built, measured and not kept. |
+
+## What is here
+
 | folder | one file for |
 |---|---|
 | [decisions](#decisions) | each key decision: the problem, the options with their numbers, the wrong guesses, and the choice. It names the commits of the designs that lost, where they were built. |
 | [runs](#runs) | each set of measurements or checks, with its seeds and commits. |
 | [bugs](#bugs) | each bug, by area: how it showed, its cause, the fix, the test and the cost. |
+
+[words.md](words.md) defines the words of the code that the [glossary](../docs/reference/glossary.md) leaves out.
 
 Most figures here were taken while the machine was shared, and rank options rather than measure the system. Older entries keep the words and file names of their day:
 *parking* a packet is now buffering it, and *tidying* is garbage collection. **The first version** that did the main job is commit `b85342e`.
@@ -267,6 +298,7 @@ One that is *superseded in part* says at its top by what.
 - [Breaking the register log](runs/breaking-the-register-log.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
 - [A tenant tries edits of types](runs/a-tenant-tries-edits-of-types.md)
+- [A tenant's week and an operator's night, repeated](runs/a-week-and-a-night-repeated.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 - [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
 - [Faults aimed at rides and rings](runs/faults-aimed-at-rides.md)
@@ -275,7 +307,7 @@ One that is *superseded in part* says at its top by what.
 
 ## Bugs
 
-[Every fix of 0.4.0](bugs/fixes-of-0.4.0.md) is also on one page.
+The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.md) are each on one page too.
 
 | area | about |
 |---|---|
