@@ -47,7 +47,6 @@ These hold as of 0.7.0.
 ### One deployment
 
 - One that still exists gets a new version and keeps its registers. `rollout undo` takes that back, with the backup's rows, but for those that have been changed since.
-- A pause that you asked for stands, and the command says so.
 
 ### The whole store
 
