@@ -42,7 +42,7 @@ Three machines ran on loopback, with etcd, Prometheus and 600 packets a second. 
 | The plan of an unchanged file with drift advised an `apply` that would send nothing. | yes |
 | A refusal's five values ran together on one line, and a version's message ran into its count of discarded rows. | yes |
 | The manual did not say how `TASUKI_API` separates addresses, or that a tenant's page numbers its views differently. | yes |
-| The page calls a deployment `stranded` if any pair of ports has no path. `tasuki status` does so only if it is `down`. | no |
+| The page calls a deployment `stranded` if any pair of ports has no path. `tasuki status` does so only if it is `down`. | yes |
 | A table with written rows still cannot be renamed without losing them. | no |
 | No one event says how long a machine was down. | no |
 

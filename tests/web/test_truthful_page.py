@@ -209,6 +209,19 @@ def test_a_tenant_sees_that_the_cluster_is_stopped(page, visit, rig):
         rig.client.start_cluster()
 
 
+@pytest.mark.parametrize(("health", "word"), [("degraded", "live"), ("down", "stranded")])
+def test_a_deployment_is_called_stranded_only_if_none_of_its_flows_has_a_path(page, visit, rig, health, word):
+    rig.deploy("app", rig.vni())
+    lacks_a_path = {"health": health, "stranded": [{"code": "no_path", "message": "None."}]}
+    shown = api.Deployment.model_validate(rig.client.deployment("app").model_dump() | lacks_a_path)
+    page.route(re.compile(r"/v1/deployments(\?|$)"), lambda route: route.fulfill(json=[shown.model_dump()]))
+    visit()
+    expect(page.locator(".panel section", has_text="Not fully live").locator(".badge")).to_have_text(
+        [word, health]
+    )
+    assert shown.shown_state == word
+
+
 def test_while_an_edit_waits_programs_also_shows_the_switches_that_serve(page, visit, rig):
     rig.deploy("app", vni := rig.vni())
     rig.client.pause("app")

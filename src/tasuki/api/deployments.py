@@ -172,6 +172,14 @@ class Deployment(Document):
     """A reason for each pair of ports that has no path at present."""
     warnings: tuple[Reason, ...]
 
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def shown_state(self) -> Literal["live", "rolling_out", "paused", "stranded", "stopped"]:
+        """The word that `tasuki status` and the page show. A live deployment that is down is `stranded`."""
+        if self.stopped:
+            return "stopped"
+        return "stranded" if self.state == "live" and self.health == "down" else self.state
+
     def ports_without(self, version: int) -> tuple[int, ...]:
         """Return the ports where a version may not be live, once `reachable_version` has reached it."""
         return () if (self.live_version or 0) >= version else self.unreachable_ports

@@ -85,7 +85,7 @@ def overview(shown: Overview) -> Lines:
         (
             (
                 d.name,
-                _state(d),
+                state(d.shown_state),
                 d.health and state(d.health),
                 _version(d),
                 d.segments,
@@ -152,11 +152,6 @@ def _soundness(counts: api.Deployment | api.Drops) -> str:
     return f"{age}, and inexact: crashes or restores have left {counted(counts.count_gaps, 'gap')}"
 
 
-def _state(shown: api.Deployment) -> Text:
-    is_stranded = shown.state == "live" and shown.health == "down"
-    return state("stopped" if shown.stopped else "stranded" if is_stranded else shown.state)
-
-
 def _version(shown: api.Deployment) -> str:
     if shown.live_version == shown.version:
         return str(shown.version)
@@ -172,7 +167,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
     yield facts(
         ("name", shown.name),
         ("tenant", shown.tenant),
-        ("state", _state(shown)),
+        ("state", state(shown.shown_state)),
         ("health", shown.health and state(shown.health)),
         ("version", _version(shown)),
         ("out of reach", plain(_reach(shown), "red") if shown.unreachable_ports else None),

@@ -40,7 +40,7 @@ const EVENT_TONES = new Map(
 
 export const badge = (state) => h("span.badge", { class: TONES.get(state) }, words(state));
 
-export const stateOf = ({ state, stopped }) => (stopped ? "stopped" : state);
+export const stateOf = ({ shown_state }) => shown_state;
 
 /** A deployment that is stopped, or has yet to serve, is down too. Its state says so already. */
 export const isAiling = ({ health, serving, stopped }) => health !== "healthy" && serving && !stopped;

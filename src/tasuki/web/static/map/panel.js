@@ -229,6 +229,7 @@ function unsettledLines(deployment) {
     "p.line",
     deploymentLink(deployment.name),
     h("span.muted", `version ${versionsOf(deployment)}`),
-    badge(deployment.stranded.length ? "stranded" : stateOf(deployment)),
+    badge(stateOf(deployment)),
+    healthBadge(deployment),
   );
 }
