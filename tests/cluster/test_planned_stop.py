@@ -28,6 +28,7 @@ from tasuki.software import THIS_SOFTWARE
 from tests.cluster.test_old_state import FRAME, mark_of
 from tests.cluster.test_up import descendants
 from tests.support.cluster import FABRIC, RACKS, Rig, body, running_rig
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import eventually
 
 TASUKI = [sys.executable, "-m", "tasuki"]
@@ -78,6 +79,24 @@ def test_a_stop_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_pa
         assert seen >= delivered >= 200
         assert entered <= delivered + sum(drops.values())
         assert cells == {3: 7}
+
+
+@known_issue("Only a leader closes routes, so the nodes are ended with their packets.")
+def test_a_stop_with_no_leader_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_path):
+    def is_hit():
+        rig.send(100, FRAME)
+        return rig.client.deployment("app").stranded
+
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100, copies=1)
+        rig.cluster.signal(signal.SIGSTOP, eventually(lambda: rig.client.registers("app")[0].owner))
+        eventually(is_hit)
+        rig.send(100, FRAME, count=200)
+        eventually(lambda: rig.client.deployment("app").entered > 200)
+        for name in rig.cluster.processes("orchestrator"):
+            rig.cluster.stop(name)
+    with running_rig(tmp_path) as rig:
+        expect_once_mended(held_by(rig, "app")[3] >= 200)
 
 
 def test_the_standby_has_the_saved_registers_too(tmp_path):

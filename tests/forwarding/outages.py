@@ -88,9 +88,9 @@ def full_mesh(names):
 class Outages(Scene):
     """Plays the leader, and collects the `broken` promises. `orders` has the switches that are to be out."""
 
-    def __init__(self, text, seed=0, streams=()):
+    def __init__(self, text, seed=0, streams=(), *, routes=None):
         self.text, self.streams, self.groups = text, streams, parse(text)
-        self.shares = routes_of(text, 1, streams)
+        self.shares = routes or routes_of(text, 1, streams)
         Network.__init__(self, full_mesh(self.shares.keys()))
         self.rng, self.sent, self.committed = random.Random(seed), 0, ()
         self.orders, self.carried, self.crashed, self.broken = {}, set(), set(), set()

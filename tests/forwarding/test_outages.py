@@ -4,7 +4,7 @@ from itertools import permutations
 
 import pytest
 
-from tasuki.forwarding import Phase
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purpose, Run
 from tasuki.forwarding.machine import barriers, leaving
 from tasuki.forwarding.machine.core import NodeMachine
 from tasuki.forwarding.machine.custody import Custody, switchover
@@ -17,7 +17,8 @@ from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.messages import Rebind, Unbind
 from tests.forwarding import outages
 from tests.forwarding.outages import Outages
-from tests.support.graphs import COUNT
+from tests.support.graphs import COUNT, Graph
+from tests.support.known_issues import expect_once_mended, known_issue
 
 BYPASS = "i>a,b a>o b>o"
 LONG_BACKUP = "i>a,b a>o b>s s>o"
@@ -405,3 +406,42 @@ def test_an_owner_that_has_left_its_way_to_the_standby_takes_turns_after_a_failu
         scene.run()
     assert len(scene.delivered) == scene.sent
     assert not scene.finish()
+
+
+def with_passes(passes):
+    """Each pass runs on the owner p, or on the standby q. The owner's only way to the standby is by g."""
+    graph = Graph(1, registers=(COUNT,))
+    deliver = graph.add("east", Deliver(2))
+    from_owner, from_standby = (graph.add(node, Forward(), {0: (deliver,)}) for node in "ef")
+    for earlier in reversed(range(passes)):
+        spare = graph.add("q", Run(0, 1, standby=True, earlier_passes=earlier), {2: (from_standby,)})
+        onward = {2: (from_owner,), TO_STANDBY: (graph.add("g", Forward(), {0: (spare,)}),)}
+        run = graph.add("p", Run(0, 1, earlier_passes=earlier), onward)
+        if earlier:
+            from_owner, from_standby = (graph.add(node, Forward(), {0: (run, spare)}) for node in "ef")
+    first, second = graph.add("a", Forward(), {0: (run, spare)}), graph.add("b", Forward(), {0: (run,)})
+    graph.add("west", Ingress(1, (0.5, 0.5)), {0: (first,), 1: (second,)})
+    for path, purpose in zip(STREAMS, (Purpose.WRITES, Purpose.WITNESS), strict=True):
+        graph.stream(path, purpose, arbiter="w")
+    return graph.routes()
+
+
+@pytest.mark.parametrize(
+    "passes", [1, pytest.param(2, marks=known_issue("An owner with several passes cannot take turns."))]
+)
+def test_flows_go_on_with_no_leader_if_an_owner_yields_after_leaving_its_way_to_the_standby(passes):
+    scene = Outages("", routes=with_passes(passes))
+    scene.traffic(8)
+    scene.order("g")
+    scene.rest()
+    assert scene.is_empty("g") and len(scene.delivered) == scene.sent
+    scene.sever("a", "p")
+    for _ in range(2 * switchover.MOST_TURNS):
+        scene.traffic(4)
+        scene.run()
+    scene.rest()
+    have_all_arrived = len(scene.delivered) == scene.sent
+    scene.release("g")
+    scene.rest()
+    assert len(scene.delivered) == scene.sent
+    expect_once_mended(have_all_arrived)

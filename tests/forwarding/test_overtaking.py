@@ -11,6 +11,7 @@ from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
 from tests.forwarding.test_rebinding import retry
 from tests.forwarding.test_standbys import with_a_standby_that_has_missed_writes
 from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import frame, unsent_packet_bytes
 
 A_WHILE_TICKS = 30
@@ -444,3 +445,33 @@ def test_a_flip_strands_no_packet_behind_an_owner_whose_receipt_is_late(seed):
     suspect(scene, "d", by="b", is_suspect=False)
     ticks(scene, 4)
     assert delivered(scene) == [0, 1, 2]
+
+
+def by_two_relays(generation: int):
+    """The owner is b. Packets go there by a and then c, and have no backup."""
+    graph = Graph(generation, registers=(COUNT,))
+    hop = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    for relay in "ca":
+        hop = graph.add(relay, Forward(), {0: (hop,)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (hop,)})
+    return graph.routes()
+
+
+@pytest.mark.parametrize(
+    "has_flip",
+    [False, pytest.param(True, marks=known_issue("A superseded entry never takes its refusal back."))],
+)
+def test_packets_go_on_once_a_wrong_suspicion_has_ended(has_flip):
+    scene = Scene(by_two_relays(1))
+    send(scene)
+    scene.nodes["c"].suspect("b", is_suspect=True)
+    scene.pump("c")
+    run_without(scene, ("west", "a"))
+    scene.run()
+    assert scene.progress(1)["a"].buffered
+    if has_flip:
+        scene.commit("west", "tenant", (1, 2))
+        scene.run()
+    suspect(scene, "b", by="c", is_suspect=False)
+    ticks(scene, 2 * A_WHILE_TICKS)
+    expect_once_mended(delivered(scene) == [0])

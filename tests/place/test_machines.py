@@ -10,8 +10,19 @@ from tasuki.fabric import Switch
 from tasuki.forwarding import Deliver, Ingress, Run
 from tasuki.place import Network, Occupancy, gate, place, single_failures
 from tasuki.workload import clos
-from tests.place.chains import FORWARD_ONLY, chain_of, graph_fabric, hosts_of, placed, routed, segment, wan
+from tests.place.chains import (
+    FORWARD_ONLY,
+    chain_of,
+    graph_fabric,
+    hosts_of,
+    placed,
+    routed,
+    segment,
+    trips,
+    wan,
+)
 from tests.place.test_arbiters import THREE_MACHINES, by_domain, stopping
+from tests.support.known_issues import expect_once_mended, known_issue
 
 RACKS = ["pod0-rack0", "pod1-rack1", "pod2-rack0"]
 SIX_PODS = by_domain(clos(pods=6, planes=3), a="pod0 pod3 plane0", b="pod1 pod4 plane1", c="pod2 pod5 plane2")
@@ -129,3 +140,22 @@ def test_on_any_graph_the_warning_names_exactly_the_failures_that_stop_a_flow(se
     chain = chain_of(segments, list(fabric.endpoints))
     routing = routed(fabric, chain, placed(fabric, chain))
     assert single_failures(routing.warnings) == fatal_failures(fabric, chain, routing)
+
+
+@pytest.mark.parametrize(
+    "pairs",
+    [
+        pytest.param([(1, 2), (1, 3)], id="with-demand"),
+        pytest.param(
+            [(1, 2)], id="without", marks=known_issue("Failures are tried only on routes with demand.")
+        ),
+    ],
+)
+def test_the_warning_names_the_only_switch_between_two_ports(pairs):
+    fabric = graph_fabric("a-b a-x b-x x-y x-z y-z", {"near": "a b", "far": "y z"})
+    chain = chain_of([segment("s")], ["near", "near", "far"], pairs=pairs)
+    placement = placed(fabric, chain)
+    routing = routed(fabric, chain, placement)
+    assert all(trip.arrived for trip in trips(routing, chain, 1, 3))
+    assert not any(trip.arrived for trip in trips(routing, chain, 1, 3, dead=("x",)))
+    expect_once_mended("switch x" in single_failures(placement.warnings))

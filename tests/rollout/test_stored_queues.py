@@ -16,6 +16,7 @@ from tests.rollout.test_stops import restart_all
 from tests.simulator.control import LeaderGoneError
 from tests.simulator.departures import DepartingWorld
 from tests.support.fabrics import without
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 class Departing(Refit, DepartingWorld):
@@ -145,3 +146,15 @@ def test_a_restore_sends_no_packet_in_a_second_time(cluster):
         (0, digests),
         packet_ins,
     )
+
+
+@known_issue("A dead rack's queue is counted as its last report had it.")
+def test_packet_ins_that_arrived_after_a_racks_last_report_are_not_counted_as_unread(cluster):
+    rack, promises = sorted(cluster.fabric.endpoints)[1], cluster.promises
+    packet_ins = [number for number, (_, node) in enumerate(promises.made) if node == rack]
+    assert packet_ins
+    while not all(promises.heard[number] for number in packet_ins):
+        cluster._read_queues()
+    cluster.wiring.kill(rack)
+    idle(cluster, 10)
+    expect_once_mended(not packet_counts(cluster.stored)["a"][UNREAD])

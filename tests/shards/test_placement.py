@@ -13,6 +13,7 @@ from tasuki.shards.placement import Order
 from tasuki.shards.steering import Coordinates, directory_name
 from tasuki.writes.log import Log, compact, record_of
 from tasuki.writes.sharded import ShardedLog
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.merging import finish
 
 SHARDS = TableShards(4, 10)
@@ -180,3 +181,26 @@ def test_a_table_fills_up_even_if_all_its_keys_have_one_home():
     source.append(record_of(1, {ROWS: [Change(key, value(0, 0), is_new=True) for key in colliding]}))
     feed(shards := [{} for _ in range(SHARDS.count)], new_log(table, SHARDS, source, {}), 1)
     assert list(map(len, shards)) == [SHARDS.rows_each] * SHARDS.count
+
+
+@known_issue("A write moves the boundary, and no barrier keeps a flow behind its packets at the old shard.")
+def test_a_write_leaves_the_flows_of_other_rows_on_their_steered_shards():
+    table, cut, source = signature("exact"), TableShards(4, 10, is_steered=True), Log()
+
+    def row_key(key: tuple[int, int]) -> bytes:
+        return items.row_key(tuple(p4.Masked(each, 15) for each in key), 0)
+
+    in_order = sorted(((n >> BITS, n & 15) for n in range(256)), key=Coordinates(table.keys).of)
+    added, *flows = in_order[: cut.rows_each + 1]  # They have one home, which the flows' rows fill.
+    base = {row_key(flow): value(n, n) for n, flow in enumerate(flows)}
+    shards, log = divided_afresh(table, cut, base), new_log(table, cut, source, base)
+
+    def steering() -> list[int]:
+        met = [visited(table, cut, shards, flow)[0] for flow in flows]
+        assert all(row_key(flow) in shard for flow, shard in zip(flows, met, strict=True))
+        return [shards.index(shard) for shard in met]
+
+    before = steering()
+    source.append(record_of(1, {ROWS: [Change(row_key(added), value(0, 0), is_new=True)]}))
+    feed(shards, log, 1)
+    expect_once_mended(steering() == before)
