@@ -19,7 +19,7 @@ Those with no test were only read or measured earlier, and none was written for 
 | A meter runs on both sides of a partition. | P59 | Buckets have no vote, so that they stop no packet (P270). | `tests/rollout/test_parted_meters.py` |
 | Order gets only 2 s beside a rack out of reach, and none across steered shards. | P49 | Such routes never close. Steered shards have routes of their own. | `shards/test_placement.py`, for the shards |
 | An edit is refused beside a silent machine. | P35 | Seed 738774 of the promise check on 0.5.0. Not traced. | none |
-| A rack's address changes. | P47, P77 | The address is its machine's. | none |
+| A rack's address changes. | P47, P77 | The address is its machine's. | `cluster/test_added_nodes.py` |
 | A held-up rotation ends the old token early. | P81 | Chosen, so that a dead machine cannot keep a leaked token alive (P87). | none |
 | A stop with no leader loses packets. | P77, P128 | Only a leader closes routes. | `cluster/test_planned_stop.py` |
 | A controller sees a long change of leader. | P71 | The relay repeats calls for 30 s, and cannot resume a read. | `wire/test_relay_reads.py` |

@@ -16,6 +16,7 @@ from tasuki.cluster.processes.starting import SURVIVES_FOR_S
 from tasuki.cluster.state import StateFolder
 from tasuki.wire.peers import is_listening
 from tests.support.cluster import FABRIC
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def test_two_machines_of_one_host_give_added_nodes_different_ports():
@@ -94,3 +95,18 @@ async def test_with_no_leader_an_orchestrator_of_an_old_layout_is_restarted_unas
         machine._answered_s -= 60
         await machine._exchange(client)
     assert restarted == ["orchestrator-0"]
+
+
+@known_issue("The rack's process ends on the old machine, and nothing takes over its socket.")
+def test_a_machine_still_listens_at_the_vxlan_address_of_a_rack_that_has_moved_away():
+    """Packets that nothing receives can be neither passed on nor counted."""
+    hosts = {"a": "127.0.0.2", "b": "127.0.0.3"}
+    before, rack = draft_cluster(FABRIC, hosts, control_hosts={}, first_port=7400), min(FABRIC.endpoints)
+    [new] = hosts.keys() - {old := before.processes[rack].machine}
+    addresses = {port: f"{hosts[new]}:{n}" for n, port in enumerate(before.processes[rack].ports, 9000)}
+    after = agent._with_fabric(
+        before, FABRIC, {rack: api.Home(machine=new, device_id=100, addresses=addresses)}
+    )
+    assert str(after.address(rack, "vxlan")) == addresses["vxlan"]
+    kept = {after.address(name, port) for name, process in after.share(old).items() for port in process.ports}
+    expect_once_mended(before.address(rack, "vxlan") in kept)
