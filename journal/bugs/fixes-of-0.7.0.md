@@ -84,6 +84,7 @@ The [changelog](../../CHANGELOG.md) has those that matter most.
 
 ## Speed
 
+- A replay and a deployment's tests look a large table's rows up where they are packed. They used to decode them all, which took half a minute for two million.
 - The commands keep p4c's outputs in `~/.cache/tasuki`, and do not run it for an unchanged program.
 - On a full fabric, an edit seldom needs carving or a second outage, and a drain takes one outage at most. `tasuki workload full-shared` and `full-packed` generate such fabrics.
 - An edit is analysed while it is still being read, and its cuts and bytecode take less time. Moving a program's lines no longer reprograms a deployment of one segment. A deployment's first edit after the upgrade may change all its segments.

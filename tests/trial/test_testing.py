@@ -9,6 +9,8 @@ from typer.testing import CliRunner
 from tasuki import p4, trial
 from tasuki.cli.root import app
 from tasuki.client.testing import run_tests_of
+from tasuki.entries import items
+from tasuki.entries.packed import PackedRows
 from tasuki.errors import InputError
 from tasuki.inputs import read_tests
 from tests.trial.firewall import (
@@ -166,6 +168,20 @@ def test_large_tables_are_looked_up_as_the_reference_interpreter_does():
         assert outcome == p4.Interpreter(version.program, version.entries).process(1, frame)
         marks.add(outcome.frame[15])
     assert len(marks) > 20
+
+
+def test_packed_rows_are_looked_up_without_decoding_them_all(monkeypatch):
+    """That took half a minute for two million rows, in each version of a replay."""
+    monkeypatch.setattr(PackedRows, "_decoded", property(lambda _: pytest.fail("Every row is decoded.")))
+    name, frame = "Firewall.destinations", frame_of(REQUEST)
+    row = {"table": name, "action_name": "go_to", "action_params": {"zone": 3, "port": 3}}
+    rows = [row | {"match": {"hdr.ipv4.dst": [f"11.0.{n}.0", 24]}} for n in range(100)]
+    plain = unsplit(FIREWALL | {"entries": {"table_entries": FIREWALL["entries"]["table_entries"] + rows}})
+    held = dict(items.item_of(each, n) for n, each in enumerate(plain.entries.of(name).rows))
+    table = p4.signature_of(plain.program.tables()[name], plain.program)
+    packed = unsplit(FIREWALL)
+    packed.entries = p4.Entries({**plain.entries.tables, name: p4.TableEntries(PackedRows(held, table))})
+    assert packed.run(1, frame, p4.State()) == plain.run(1, frame, p4.State())
 
 
 def test_placing_offline_refuses_a_deployment_that_fails_its_tests(tmp_path):

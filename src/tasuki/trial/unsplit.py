@@ -7,6 +7,7 @@ from itertools import islice
 
 from tasuki import p4
 from tasuki.fabric import Service
+from tasuki.p4.entries import IndexedRows
 
 MOST_COPIES = 1024
 """The most copies of one packet that are followed."""
@@ -149,7 +150,7 @@ class _IndexedInterpreter(p4.Interpreter):
 
     def look_up(self, table: p4.Table, key: tuple[int, ...]) -> p4.Entry | None:
         rows = table.const_entries or self.entries.of(table.name).rows
-        if len(rows) < _FEWEST_ROWS_TO_INDEX:
+        if isinstance(rows, IndexedRows) or len(rows) < _FEWEST_ROWS_TO_INDEX:
             return super().look_up(table, key)
         if table.name not in self._indexes:
             self._indexes[table.name] = _RowIndex(rows)
