@@ -13,25 +13,25 @@ ROOM = 12
 
 
 class SmallReplica(writes.Replica):
-    """It has room for `ROOM` records above the floor that is in force."""
+    """With its `peers`, it has room for `ROOM` records above the floors that are in force."""
 
     def __init__(self, tables):
         super().__init__(tables)
-        self._kept = []
+        self.kept, self.peers = [], []
 
     def clear(self):
         super().clear()
-        self._kept = []
+        self.kept = []
 
     def apply(self, record):
-        assert record.revision > max(self._kept, default=0)
-        if len(self._kept) >= ROOM:
+        assert record.revision > max(self.kept, default=0)
+        if sum(len(each.kept) for each in self.peers) >= ROOM:
             raise MemoryError
-        self._kept.append(record.revision)
+        self.kept += [record.revision] * (record.revision > self.floor)
         return super().apply(record)
 
     def publish(self):
-        self._kept = [revision for revision in self._kept if revision > self.floor]
+        self.kept = [revision for revision in self.kept if revision > self.floor]
         return super().publish()
 
 
@@ -44,7 +44,11 @@ class Small(Scenario, WritingWorld):
     def _deliver_feeds(self) -> None:
         feeds, self.feeds = [] if self.is_slow else self.feeds, []
         for node, feed, sender in feeds:
-            if runner := self.wiring.processes[node].machine.runner(feed.generation, feed.segment):
+            process = self.wiring.processes[node]
+            if runner := process.machine.runner(feed.generation, feed.segment):
+                runners = (process.machine.runner(number, feed.segment) for number in process.routes)
+                segment = runner.binding.segment
+                runner.replica.peers = {r.replica for r in runners if r and r.binding.segment == segment}
                 try:
                     *_, fed = take_feed(feed, runner)
                 except MemoryError:
@@ -53,18 +57,26 @@ class Small(Scenario, WritingWorld):
                 sender.writer.hear(node, fed)
 
 
-@pytest.fixture
-def cluster(monkeypatch):
+class Ageing(Small):
+    history_limits: ClassVar = {"history_s": 5}
+
+
+@pytest.fixture(autouse=True)
+def _small_replicas(monkeypatch):
     monkeypatch.setattr(writes, "Replica", SmallReplica)
+
+
+@pytest.fixture
+def cluster():
     small = Small()
     small.deploy("a", "xy")
     return small
 
 
-def write_a_backlog(cluster, table):
+def write_a_backlog(cluster, table, count=4 * ROOM):
     """Each write is saved by itself, and so has a record of its own."""
     cluster.is_slow = True
-    for value in range(1, 4 * ROOM):
+    for value in range(1, count + 1):
         cluster.leader.write("a", {(table, 0): value})
         cluster.until(lambda: cluster.leader.writer.deployment("a").feeding.revision == value)  # noqa: B023
     cluster.is_slow = False
@@ -81,5 +93,18 @@ def test_new_hosts_catch_up_with_more_writes_than_they_have_room_for(cluster):
     write_a_backlog(cluster, "repeated")
     cluster.share_keeping_entries = 1.0
     assert cluster.submit("a", "uw") is None
+    cluster.until(lambda: not cluster.leader.asked and cluster.deployment("a").live_version == 2, within_s=25)
+    cluster.expect_nothing_lost()
+
+
+@pytest.mark.parametrize("count", [ROOM - 4, ROOM, 2 * ROOM])
+def test_an_edit_of_entries_goes_live_although_the_old_version_has_taken_the_room(count):
+    cluster = Ageing()
+    cluster.deploy("a", "xy")
+    write_a_backlog(cluster, "repeated", count)
+    cluster.wait(0.5)
+    cluster.share_keeping_entries = 1.0
+    assert cluster.submit("a", "xy", entries="other") is None
+    cluster.until(lambda: cluster.leader.writer.failing)
     cluster.until(lambda: not cluster.leader.asked and cluster.deployment("a").live_version == 2, within_s=25)
     cluster.expect_nothing_lost()

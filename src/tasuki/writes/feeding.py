@@ -89,6 +89,10 @@ class _Host:
     rejoined_at: int | None = None
     """Once it is no longer absent, the revision that it must have before it takes packets."""
 
+    def retry_at_once(self) -> None:
+        """For a host that has failed, but has made progress or may have room now."""
+        self.failures, self.retry_s = 1, -math.inf
+
     def has_nearly_caught_up(self, end: int) -> bool:
         return self.has_seen_the_end or self.has_failed or self.covered == end
 
@@ -181,6 +185,15 @@ class _Audience:
     def is_failing(self) -> bool:
         return any(host.has_failed for host in self.hosts.values())
 
+    @property
+    def may_lack_room(self) -> bool:
+        return any(host.failures for host in self.hosts.values())
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether it fails to catch up. It has no packets, so it need not hold the log's floor back."""
+        return self.is_lagging and self.may_lack_room
+
     def is_level_with(self, serving: "_Audience", joined_at: int) -> bool:
         """Say whether each host has every write that packets could need if these routes replaced `serving`.
 
@@ -240,6 +253,13 @@ class Feeding:
         return 0 if self._ended else int(min([self.revision, *joined]))
 
     @property
+    def oldest_stamp(self) -> int:
+        """The revision that a new packet meets, at the least, also in routes that may soon be committed."""
+        joined = (each for each in self._audiences.values() if each.joined_at is not None)
+        stamps = (each.live() for each in joined if not each.is_stuck)
+        return 0 if self._ended else int(min([self.revision, *stamps]))
+
+    @property
     def reachable(self) -> int:
         """The revision that a packet meets, at the least, unless it enters at `unreachable_ports`."""
         if self._ended.difference(self._cut_off):
@@ -265,7 +285,7 @@ class Feeding:
     @property
     def may_lack_room(self) -> bool:
         """Whether a host has yet to apply records that it has failed to. Its old rows may be the cause."""
-        return any(host.failures for each in self._audiences.values() for host in each.hosts.values())
+        return any(audience.may_lack_room for audience in self._audiences.values())
 
     @property
     def generations(self) -> list[Generation]:
@@ -385,6 +405,8 @@ class Feeding:
         if fed.has_failed:  # The feed is sent again when its timer expires.
             host.retry_s = max(host.retry_s, host.sent_s + RETRY_S * 2 ** min(host.failures, _MOST_DOUBLINGS))
             host.has_failed, host.failures = True, host.failures + 1
+            if fed.through > max(host.failed_after, host.through or 0):
+                host.retry_at_once()
             host.failed_after = fed.through
             return
         if fed.next_piece is not None:
@@ -419,9 +441,18 @@ class Feeding:
         for audience in self._audiences.values():
             hosts = (host for host in audience.hosts.values() if host.has_answered or not host.is_absent)
             reached = (audience.end(self.revision), *(host.through or 0 for host in hosts))
-            if not audience.log.is_empty and min(reached) < floor:
+            if not (audience.log.is_empty or audience.is_stuck) and min(reached) < floor:
                 return False
         return True
+
+    def note_compacted(self) -> None:
+        """Have the generations that `has_reached` passed over catch up afresh, and failed hosts try again."""
+        for number, audience in self._audiences.items():
+            if audience.is_stuck:
+                self._audiences[number] = self._audience(audience.generation, audience.build)
+                self.is_idle = False
+            for host in (each for each in audience.hosts.values() if each.has_failed):
+                host.retry_at_once()
 
     def feeds(self, situation: Situation, now_s: float) -> Iterator[tuple[str, Feed]]:
         """Yield what each node is to be sent now."""

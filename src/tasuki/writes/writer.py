@@ -250,7 +250,9 @@ class Writer:
                 # Buffered packets may need any of the old rows, however long they wait.
                 writes.live_since.clear()
             elif writes.revision:
-                is_settled = all(map(is_fenced_off, generations[:-1]))
+                # Routes that lack room would wait for ever for the old rows that they keep from being freed.
+                is_waiting = writes.feeding.may_lack_room and state.pending(name) is not None
+                is_settled = all(map(is_fenced_off, generations[: -1 - is_waiting]))
                 self._consider_compacting(writes, unneeded, is_settled=is_settled)
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
@@ -348,6 +350,7 @@ class Writer:
         if records is None or not writes.feeding.has_reached(job.floor):
             writes.feeding.wanted_floor = 0  # It is tried again with the next floor.
             return
+        writes.feeding.note_compacted()
         if isinstance(job.log, ShardedLog):
             job.log.replace(job.floor, records)
             self._to_feed[writes.id] = None
@@ -432,7 +435,7 @@ class Writer:
         """
         now_s, samples, feeding = self._situation.now_s, writes.live_since, writes.feeding
         if not samples or abs(now_s - samples[-1][0]) >= self._history_s / 3:
-            samples.append((now_s, feeding.live))
+            samples.append((now_s, feeding.oldest_stamp))
         if writes.id in self._compactions or not is_settled:
             return
         floor = unneeded if unneeded > feeding.wanted_floor else None
