@@ -25,11 +25,11 @@ def switch():
 
 
 @asynccontextmanager
-async def session_of(switch):
+async def session_of(switch, fence_s=FENCE_S):
     loop, bell, (ours, neighbour) = StockLoop(48, switch), os.eventfd(0), socket.socketpair()
     loop.ports = {LINK: 1}
     ours.setblocking(False)
-    datapath = StockDatapath(switch, loop, bell, FENCE_S)
+    datapath = StockDatapath(switch, loop, bell, fence_s)
     with ours, neighbour:
         datapath.set_session(LINK, ours.fileno())
         yield datapath, neighbour
@@ -60,3 +60,18 @@ def test_an_unanswered_probe_is_repeated_ever_more_seldom(switch):
             return len(neighbour.recv(1 << 16)) // len(PROBE)
 
     assert 2 <= asyncio.run(probes()) <= 8
+
+
+def test_a_link_that_always_answers_late_is_taken_for_silent_only_once(switch):
+    async def silences():
+        upcalls = []
+        async with session_of(switch, fence_s=6) as (datapath, neighbour):
+            for _ in range(3):
+                datapath.probe(LINK)
+                await asyncio.sleep(1.8)
+                neighbour.sendall(frames.HEADER.pack(frames.ALIVE, 4) + neighbour.recv(1 << 16)[-4:])
+                datapath.poll()
+                upcalls += datapath.take_upcalls()
+        return sum(kind == Upcall.SILENT for kind, _, _ in upcalls)
+
+    assert asyncio.run(silences()) == 1

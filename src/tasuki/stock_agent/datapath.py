@@ -39,6 +39,8 @@ from tasuki.stock_agent.switch import Switch
 _COUNT_EVERY_S = 0.25
 _LONGEST_PROBE_GAP_S = 0.4
 _MOST_MISSED_MARKERS = 5
+_FADING = 0.95
+"""What is left of a slow answer's weight with each later one."""
 _MARKERS, _NUMBER_BYTES = 1 << 32, 4
 _NEAR = 1 << 20
 """An agent's markers start at a random number, so those of an earlier process are not this near."""
@@ -64,6 +66,8 @@ class _Session:
     last_probe: int = 0
     probed_s: float | None = None
     """Since when it has waited for an answer."""
+    slowest_answer_s: float = 0
+    """The longest recent wait for an answer."""
     probe_gap_s: float = TICK_S
     probe_again_s: float = math.inf
     awaited_since_s: float | None = None
@@ -334,6 +338,9 @@ class StockDatapath(SwitchDatapath):
 
     def _hear(self, link: int, session: _Session, *, is_answer: bool) -> None:
         """Until the last probe `is_answer`ed, its marker may be lost, and the messages behind it held up."""
+        if session.probed_s:
+            waited_s = time.monotonic() - session.probed_s
+            session.slowest_answer_s = max(waited_s, _FADING * session.slowest_answer_s)
         session.probed_s = None if is_answer else time.monotonic()
         if is_answer:
             session.probe_gap_s = TICK_S
@@ -350,7 +357,9 @@ class StockDatapath(SwitchDatapath):
         now_s = time.monotonic()
         self._probe_again(now_s)
         for link, session in self._sessions.items():
-            if now_s > (session.probed_s or now_s) + self._fence_s / 6 and not session.is_silent:
+            # A silent link's packets go by the agent, which a machine that answers late has no time for.
+            patience_s = min(max(self._fence_s / 6, 3 * session.slowest_answer_s), self._fence_s)
+            if now_s > (session.probed_s or now_s) + patience_s and not session.is_silent:
                 session.is_silent = True
                 self._loop.set_silent(link, True)
                 self._upcalls.append((Upcall.SILENT, link, b""))
