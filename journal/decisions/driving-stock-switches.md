@@ -71,7 +71,7 @@ Both look like silence to the agent that probes. Three stalls came from taking o
 |---|---|---|
 | An edit waited for cut cables. | A silent neighbour whose process had been seen running in the last 3 s got up to 54 s. On a busy machine an agent often is. Four cut links were fenced over 7 s in one run, and an edit had waited over 20 s in others. | The receiver decides: probes keep coming and their markers do not, although both switches answer their agents. |
 | Healthy switches were fenced when short of cores. | An agent sleeps while it waits for its switch, and a sleeping process gets no patience. This is from reading the code: no run on BMv2 below fenced one, with the mend or without. | The process probe reports the switch's state for a sleeping agent. That needs its process id, which only a Unix socket gives. |
-| A fabric short of cores collapsed. | A link was silent after 150 ms. Its packets then went by the agent, 2 KB a turn, and its entries stayed off the switch for as long as it had a backlog. That made answers later still. | **Only in [a patch](driving-stock-switches.patch).** A link is given three times its slowest recent answer, up to the fence time. A real failure on such a machine then loses packets for up to 0.9 s, and not 0.15 s. |
+| A fabric short of cores collapsed. | A link was silent after 150 ms. Its packets then went by the agent, 2 KB a turn, and its entries stayed off the switch for as long as it had a backlog. That made answers later still. | A link is given three times its slowest recent answer, up to the fence time. A real failure on such a machine then loses packets for up to 0.9 s, and not 0.15 s. |
 
 The first guess for the collapse was wrong: that probes, repeated every 50 ms, flooded a late switch. They now back off to 0.4 s, and wait for the sender's own switch, and that alone changed nothing.
 A log of each session's queues showed short backlogs, and links that went silent and back all the time.
@@ -85,8 +85,36 @@ A log of each session's queues showed short backlogs, and links that went silent
 | the same again | The third edit took 58 s. After 100 s, 18,457 of 94,018 packets that had entered were delivered, and 56,699 waited. |
 | with the third mend too | Five edits took 8.1 s at the median and 13.1 s at most. Of 47,738 packets 2,765 were lost: 2,554 shed as `fabric_overload`, and 211 not counted by the end, as a switch's queue drops are not. |
 
-The third mend is not merged. With it, six of 37 tests of `tests/stock_agent` failed, on two cores and at a load of 120: three on the interpreted lab with three fabrics at once, and three more, two of them on BMv2, with six.
-The edits of the first three took 20 to 115 s, with a new generation every few seconds. One of those failed without any mend too, among the six fabrics. It is not known whether the mend is to blame. It may be: that lab's queues have no bound, and a silent link holds packets back.
+The third mend was held back at first. With it, six of 37 tests of `tests/stock_agent` had failed, on two cores and at a load of 120, with three or six fabrics at once. One of those failed without any mend too.
+It was merged after this comparison of `benchmarks.stock --seconds 40 --edits 5`, with seeds 1 to 3. On four cores the two took turns. On two they ran side by side, and swapped cores.
+
+| cores | packets a second | third mend | slowest of five edits | lost |
+|---|---|---|---|---|
+| 4 | 1,000 | without | 10.1, 11.5, 33.8 s | 947, 1,930, 2,713, all as `fabric_overload` |
+| | | with | 2.2, 4.9, 4.2 s | 0, 106, 0 |
+| 2 | 400 | without | Only 1, 3 and 2 edits were live when the runs were ended, after 140 s. | not counted |
+| | | with | 9.3, 12.2, 11.9 s | 0, 0, 0 |
+| 2 | 1,000 | either | Neither had finished after 170 s, in two runs each. A test shared the cores of the first. | not counted |
+
+So the mend takes away the collapse below the cores' capacity, and adds no capacity.
+
+## A table that is full of old rows
+
+A switch keeps replaced rows for 30 s, for packets on their way. The emulator has gigabytes for them. A stock table of four rows has room for 268, which one writer fills in seconds.
+A rollout test on BMv2 failed now and then, and more often on an idle machine, where it wrote faster. There were five faults, each hidden by the one before.
+
+| fault | cause | mend |
+|---|---|---|
+| The agent ended, and so did each later host's. | A feed ran out of room halfway. Its repeat applied the earlier revisions again, which ended a row before it had begun. BMv2 refuses such a range. | A replica's `through` follows each record, on both kinds of switch. |
+| The writes would then wait for ever. | What a host had applied before it failed never went live, so the floor could not pass it. And a floor reached a switch only at the end of a feed that succeeded. | A failed host is sent a feed with no records, with how far it has come and the floor. |
+| Or until a log was worth compacting, and at least 30 s. | The floor rose only by age, and only for enough garbage. | While a host fails, any garbage will do, and the history is forgotten early by new routes, as a large one is. |
+| An edit of the entries alone, soon after many writes, stopped all writes. | The two versions' rows share a table. The new routes could not catch up, and pending routes kept the log from being compacted. | Routes that fail to catch up hold no floor back, and start afresh once it has risen. That takes the 30 s, since routes cannot be replaced meanwhile. |
+| Each round took 9 s in the simulator. | A failed feed is repeated ever more seldom, up to every 4 s. | Progress, or a new floor, ends that wait. |
+
+To skip the applied revisions in the agent alone would have mended only the first. To give each version a room of its own would have doubled every table, and still failed where the new version has more rows.
+To publish the floor before a feed's records also worked, but added a step to every feed with a new floor.
+
+On BMv2, with the first three mends, one writer made 1,060 writes in 58 s, through three edits, two drains, a kill and a pause. Its longest wait was 1.5 s. The last two faults were seen, and their mends tested, only in the simulator.
 
 ## Results
 
