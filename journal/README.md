@@ -360,5 +360,4 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [A rack restarts with buffered packets](bugs/buffering/a-rack-restarts-with-buffered-packets.md)
 - [Others that have no test](bugs/seen-once.md)

@@ -258,6 +258,27 @@ def test_an_upgrade_restarts_a_deployments_racks_one_at_a_time_and_not_in_a_flip
     assert not ordered(cluster.situation.draft())
 
 
+def test_an_upgrade_waits_for_a_rack_that_buffers_packets_and_says_so():
+    cluster = Refit(small_clos())
+    cluster.deploy("a", "x")
+    rack = min(cluster.fabric.endpoints)
+    switches = [cluster.wiring.processes[name] for name in cluster.fabric.neighbours[rack]]
+    for switch in switches:
+        switch.paused = True
+    cluster.wait(5)
+    situation = cluster.situation.draft()
+    machine = Machine(THIS_SOFTWARE, outdated={rack: situation.state.node(rack).boot}, has_turn=True)
+    situation.state.machines["m0"] = machine
+    restarts.restart_racks(situation, machine)
+    assert not situation.state.nodes.restarting
+    assert machines.waiting_for(situation, "m0") == f"a path for the packets of a that {rack} buffers"
+    for switch in switches:
+        switch.paused = False
+    cluster.settle()
+    restarts.restart_racks(situation := cluster.situation.draft(), machine)
+    assert situation.state.nodes.restarting.keys() == {rack}
+
+
 def test_undoing_a_shrink_before_any_restart_gives_no_switch_the_small_model(cluster):
     first = cluster.fabric
     host = min(cluster.leader.state.target(cluster.deployment("a")).switches)

@@ -12,6 +12,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import Batch, Binding
 from tasuki.rollout import Build
 from tasuki.rollout.model.records import Home
+from tasuki.wire.process_probe import LONGEST_STAY_S
 from tests.simulator import tenants
 from tests.simulator.nodes import Process, Wiring
 from tests.simulator.promises import Promises
@@ -73,6 +74,7 @@ class PortMovingWorld(RefittingWorld):
         super().__init__(*args, **options)
         self.weather = replace(self.weather, edits=0.25, storm_s=12)
         self.homes = {name: Home(f"m{int(name in self.fabric.endpoints)}", 1) for name in self.homes}
+        self._told_to_leave_s: dict[str, float] = {}
 
     def storm(self) -> None:
         World.storm(self)
@@ -122,9 +124,14 @@ class PortMovingWorld(RefittingWorld):
         return process.boot in self.inherited
 
     def _restart(self, name: str) -> None:
-        """A rack takes no session while it hands in its last report. Its successor gets its sockets."""
+        """A rack takes no session while it hands in its last report. Its successor gets its sockets.
+
+        As in `Node.leave`, it serves on while it buffers packets, for `LONGEST_STAY_S` at most.
+        """
         rack = self.wiring.processes[name]
-        if not (rack.has_left or rack.paused or name in self.out_of_reach):
+        told_s = self._told_to_leave_s.setdefault(rack.boot, self.now_s)
+        stays = rack.machine.buffers_packets and self.now_s <= told_s + LONGEST_STAY_S
+        if not (stays or rack.has_left or rack.paused or name in self.out_of_reach):
             self.note(f"! {name} leaves")
             say_goodbye(self.wiring, rack)
             rack.has_left = rack.stirred = True

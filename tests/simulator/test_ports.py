@@ -4,8 +4,7 @@ import pytest
 
 from tasuki.forwarding.machine.deliveries import Deliveries
 from tests.simulator.ports import PortMovingWorld
-from tests.simulator.promises import NO_DROPS, ORDER, BrokenPromiseError
-from tests.support.known_issues import expect_once_mended, known_issue
+from tests.simulator.promises import ORDER, BrokenPromiseError
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -19,14 +18,8 @@ def test_a_rack_that_waits_for_no_older_packets_is_caught(monkeypatch):
         [PortMovingWorld.of(seed).run() for seed in range(0, 20, 2)]
 
 
-@known_issue("a rack is restarted while it buffers packets")
 @pytest.mark.parametrize(("seed", "storm"), [(0, 1017), (4, 1006)], ids=["with-next-hops", "with-no-copy"])
 def test_an_upgrade_keeps_the_packets_that_a_rack_buffers(seed, storm):
     world = PortMovingWorld.of(seed)
     world.rng.seed(storm)
-    try:
-        world.run()
-    except BrokenPromiseError as error:
-        if error.promise != NO_DROPS or "switch_failure" not in str(error):
-            raise
-        expect_once_mended(holds=False)
+    world.run()

@@ -27,9 +27,10 @@ from tasuki.wire.overload import LARGEST_NOTICE_BYTES, NoticeForwarder
 
 LEAVE_SIGNAL = signal.SIGUSR2
 """From a supervisor to a node, which then says goodbye to its neighbours and ends."""
+LONGEST_STAY_S = 10.0
+"""How long a rack serves on after that signal while it buffers packets. That leaves time for a repair."""
 CELLS_FILE, RING_FILE = "cells", "cells.ring"
 """A node's log of registers. A process that is terminated removes the ring."""
-"""The file on a node's disk in which its terminated process has left its registers."""
 SWITCH_PID_FILE = "switch.pid"
 """The file on an agent's disk that names the process of its stock switch."""
 

@@ -36,6 +36,13 @@ def steered(generation, **options):
     return graph.routes()
 
 
+def only_by(leaf, generation, **options):
+    graph = Graph(generation, **options)
+    last = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add(leaf, Run(0, 1), {2: (last,)}),)})
+    return graph.routes()
+
+
 async def test_an_idle_lane_sends_nothing_towards_a_silent_switch(start_rig):
     rig = await start_rig()
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
@@ -138,6 +145,23 @@ async def test_a_rack_that_leaves_first_sends_what_waits_for_a_lease(start_rig):
         assert await stays_at_the_rack(rig)
         await rig.nodes["west"].leave()
     assert len(await rig.all_delivered()) == 1
+
+
+async def test_a_rack_that_buffers_packets_serves_on_and_leaves_once_they_have_a_path(start_rig):
+    rig = await start_rig()
+    await rig.flip(only_by("a", 1, deliver_to=rig.deliver_to))
+    rig.kill("a")
+    await rig.missed("a")
+    await rig.traffic(1)
+    await until(lambda: rig.progress(1)["west"].buffered)
+    leaving = asyncio.create_task(rig.nodes["west"].leave())
+    await asyncio.sleep(0.1)
+    await rig.traffic(1)
+    await until(lambda: at_the_rack(rig) == 2 or leaving.done())
+    assert not leaving.done()
+    await rig.flip(only_by("c", 2, deliver_to=rig.deliver_to))
+    await leaving
+    assert [packet.number for packet in await rig.all_delivered()] == [0, 1]
 
 
 @pytest.mark.parametrize("sent_s", [1e12, float("inf"), float("nan"), -float("inf")])

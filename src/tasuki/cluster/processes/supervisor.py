@@ -29,6 +29,7 @@ from tasuki.wire.peers import is_listening
 from tasuki.wire.process_probe import (
     CELLS_FILE,
     LEAVE_SIGNAL,
+    LONGEST_STAY_S,
     RING_FILE,
     ProcessState,
     state_of_process,
@@ -134,7 +135,7 @@ class Supervisor:
                 if self._share[name].role is Role.ENDPOINT:
                     child.signal(LEAVE_SIGNAL)
                     with suppress(TimeoutError):
-                        await asyncio.wait_for(child.wait(), _DYING_TAKES_S)
+                        await asyncio.wait_for(child.wait(), LONGEST_STAY_S + _DYING_TAKES_S)
                 child.signal(signal.SIGKILL)
                 await child.wait()
                 await self._launch(name, _FIRST_RESTART_DELAY_S)

@@ -58,6 +58,7 @@ from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import Holding, Stamp
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
+from tasuki.wire.process_probe import LONGEST_STAY_S
 
 # How often a lost neighbour is dialled again.
 # To find a register's changes takes time with its size. Exports between ticks may have this share of a core.
@@ -196,21 +197,31 @@ class Node:
 
         An endpoint first leaves its hosts' sockets to its successor, and sends on what it has read.
         """
-        self._is_leaving = True
         if self._hosts:
-            with self.exclusive():
-                self._hosts.leave()
-                self._machine.send_backlogs()
-        deadline_s = time.monotonic() + _LONGEST_FLUSH_S
+            await self._leave_hosts(self._hosts)
+        self._is_leaving = True
+        machine, deadline_s = self._machine, time.monotonic() + _LONGEST_FLUSH_S
         while not self.has_left:
             with self.exclusive():
-                has_sent_all = not (self._machine.waiting or self._machine.needs_turn)
+                has_sent_all = not (machine.waiting or machine.needs_turn or machine.buffers_packets)
                 if has_sent_all or time.monotonic() > deadline_s:
                     deadline_s = 0
-                    self.has_left = self._links.say_goodbye() and self._machine.deliver_all()
+                    self.has_left = self._links.say_goodbye() and machine.deliver_all()
             await asyncio.sleep(_GOODBYE_POLL_S)
         if self._hosts:
             self._hosts.bequeath_large_frames()
+
+    async def _leave_hosts(self, hosts: Hosts) -> None:
+        """Serves on while it buffers packets, which would end with this process, and then stops reading."""
+        deadline_s = time.monotonic() + LONGEST_STAY_S
+        while True:
+            with self.exclusive():
+                if not self._machine.buffers_packets or time.monotonic() > deadline_s:
+                    self._is_leaving = True
+                    hosts.leave()
+                    self._machine.send_backlogs()
+                    return
+            await asyncio.sleep(_GOODBYE_POLL_S)
 
     def exclusive(self) -> "Node":
         """Takes a turn, during which no packet moves. Turns may be nested, and must not await."""

@@ -274,6 +274,11 @@ class NodeMachine(Reception):
         return any(gate.unstamped for gate in self._traffic.busy_gates)
 
     @property
+    def buffers_packets(self) -> bool:
+        """Whether any packets wait here for a hop, or behind packets that do."""
+        return self._traffic.buffer.has_packets
+
+    @property
     def needs_turn(self) -> bool:
         return bool(self._closing.releasing)
 

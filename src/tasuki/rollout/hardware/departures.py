@@ -169,10 +169,10 @@ def _rides_it_out(situation: Situation, generation: Generation, switch: str, dep
 
 
 def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait | None:
-    """A rack that restarts leaves its sockets to its successor, and its switches keep its packets."""
+    """A rack that restarts leaves its sockets to its successor, and its switches keep the packets for it."""
     state = situation.state
     if departure is Departure.RESTART:
-        return None
+        return _held_by_its_buffer(situation, rack)
     if reasons := ports_that_keep(state, rack):
         return None if allows_drops(state, rack) else Wait(f"the ports of {rack} to move", reasons)
     for generation in state.generations.on(rack):
@@ -182,6 +182,15 @@ def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait
             if not (reasons and allows_drops(state, rack)):
                 name = state.deployments[generation.deployment].name
                 return Wait(f"the last packets of {name} at {rack}", reasons)
+    return None
+
+
+def _held_by_its_buffer(situation: Situation, rack: str) -> Wait | None:
+    """Buffered packets would end with the rack's process. The rack itself waits for any since its report."""
+    for generation in () if giving_up.is_gone(situation, rack) else situation.state.generations.on(rack):
+        if (progress := situation.progress(rack, generation)) and progress.buffered:
+            name = situation.state.deployments[generation.deployment].name
+            return Wait(f"a path for the packets of {name} that {rack} buffers")
     return None
 
 

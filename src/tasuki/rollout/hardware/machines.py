@@ -11,7 +11,8 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 
 from tasuki.rollout.counts.losses import Damage
-from tasuki.rollout.hardware import outages, restarts
+from tasuki.rollout.hardware import departures, outages, restarts
+from tasuki.rollout.hardware.departures import Departure
 from tasuki.rollout.model.records import Home, Machine
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view import giving_up
@@ -198,4 +199,5 @@ def waiting_for(situation: Situation, name: str) -> str | None:
         return f"{len(switches)} of its switches to be drained and restarted"
     if control := _outdated_control(situation, machine):
         return f"{', '.join(sorted(control))} to restart"
-    return "its racks to restart and carry traffic again"
+    waits = (departures.waiting_for(situation, rack, Departure.RESTART) for rack in sorted(machine.outdated))
+    return next((wait.what for wait in waits if wait), "its racks to restart and carry traffic again")
