@@ -62,10 +62,11 @@ Two more runs on those cores, once each:
 - **A lane that caught up for a second was no longer shed,** and gathered 5 s of backlog again. The verdict now outlasts the window by 4 s.
 - **A full hold counted as `no_path`.** Some runs had 2,000 to 60,000 such drops. By reading, there were two ways to that: the lease had lapsed between two late answers, or another lane had taken the room.
   A packet with no room is now shed if its lane has a lease, or has had a late answer in the last 4 s. One run at 2.4 M then had no `no_path`, but not every earlier run had any.
+- **So did a flip's backlog.** It has entered, so it cannot be shed, and it looked for room twice: in the buffer, and then in the new routes' hold. It is in memory already, and now needs no room for either move.
+  What comes meanwhile and does not fit is shed before any count has shown it. This was found by reading and by small tests, and the overloaded runs were not repeated.
 
 ## What is open
 
-- A flip's backlog has entered, so it cannot be shed. What finds no room still counts as `no_path`.
 - The backlog of the first seconds is delivered, however old it gets. In the runs above the slowest 1% of packets took 12 to 20 s. To drop it from the front would need a reason for packets that have entered.
 - Packets that a rack has buffered for a barrier or a denial leave with no window.
 - Only the native datapath has windows. They change when a packet leaves, and nothing that the simulator checks.

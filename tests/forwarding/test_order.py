@@ -476,6 +476,16 @@ def queued_for_a_silent_leaf_in_a_flip(first, second, *, other_is_down: bool = F
     return scene
 
 
+def test_a_port_that_has_a_path_sheds_as_an_overload_what_its_backlog_has_no_room_for(monkeypatch):
+    scene = queued_for_a_silent_leaf_in_a_flip(stateless(1), stateless(2))
+    monkeypatch.setattr("tasuki.forwarding.machine.traffic.buffering.MOST_BUFFERED_BYTES", 0)
+    scene.send("west", VNI, frame(0, 2))
+    monkeypatch.undo()
+    scene.resume("a")
+    assert kept_its_order(scene)
+    assert scene.counts("tenant") == {"entered": 2, "delivered": 2, "fabric_overload": 1}
+
+
 @pytest.mark.parametrize("other_returns", [False, True])
 def test_what_a_dead_link_gives_back_to_two_generations_keeps_its_order(other_returns):
     scene = queued_for_a_silent_leaf_in_a_flip(by(1, "ac"), by(2, "ac"), other_is_down=True)

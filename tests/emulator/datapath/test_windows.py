@@ -59,7 +59,7 @@ class Rack(Bench):
     def fill_the_hold(self):
         for frame_bytes, most_packets in ((1400, MOST_BUFFERED_BYTES // 1400), (14, BURST)):
             self.loop.enter(record(0, vxlan_header(VNI) + bytes(frame_bytes)) * most_packets)
-        assert self.without_a_path()
+        assert self.without_a_path() or self.loop.held(VNI)[0] > MOST_BUFFERED_BYTES // 1400 + BURST
 
     def without_a_path(self):
         return sum(count for _, event, count in self.loop.take_counts() if event == Event.NO_PATH)
@@ -141,7 +141,6 @@ def test_a_full_hold_is_a_lack_of_a_path_if_no_answer_comes(rack):
     assert (rack.shed(), rack.without_a_path()) == ((0, 0), BURST)
 
 
-@pytest.mark.xfail(strict=True, reason="A backlog that has entered can only be dropped as no_path.")
 def test_a_flips_backlog_that_finds_no_room_has_a_path_while_its_lane_has_a_lease(rack):
     rack.fall_behind()
     rack.loop.enter(

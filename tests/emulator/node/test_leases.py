@@ -138,6 +138,13 @@ async def test_new_routes_take_the_packets_that_wait_for_a_lease(start_rig):
     assert [packet.generation for packet in await rig.all_delivered()] == [2]
 
 
+async def test_packets_that_wait_for_a_lease_need_no_room_in_the_buffer_to_pass_to_new_routes(
+    start_rig, monkeypatch
+):
+    monkeypatch.setattr("tasuki.forwarding.machine.traffic.buffering.MOST_BUFFERED_BYTES", 0)
+    await test_new_routes_take_the_packets_that_wait_for_a_lease(start_rig)
+
+
 async def test_a_rack_that_leaves_first_sends_what_waits_for_a_lease(start_rig):
     rig = await start_rig()
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))

@@ -189,7 +189,8 @@ class Lifecycle(Sessions):
         if newest <= (max(known.generations) if known else 0):
             return
         self._committed[deployment] = commit
-        self._traffic.ports.buffer_unleased(lambda each: each.generation.routes.deployment == deployment)
+        with self._traffic.buffer.taking_all():
+            self._traffic.ports.buffer_unleased(lambda each: each.generation.routes.deployment == deployment)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted(

@@ -49,6 +49,11 @@ static bool has_room(Loop *self, i64 key, i64 size_bytes) {
     return size_bytes <= TAKEN_FOR_EACH_FREE_BYTE * free_bytes;
 }
 
+static bool has_a_way(Loop *self, Rule *rule, Exit *exit) {
+    Window *window = window_of(rule, exit->group);
+    return window && (has_a_lease(self, rule, exit) || has_a_slow_way(window, self->now_s));
+}
+
 /* For a packet that would be held. One that finds no room is lost for lack of a path only if its lane has no sign of one. */
 static bool must_shed(Loop *self, Rule *rule, Exit *exit, LaneHold *hold, Frame frame, u16 excess) {
     Window *window = window_of(rule, exit->group);
@@ -57,11 +62,12 @@ static bool must_shed(Loop *self, Rule *rule, Exit *exit, LaneHold *hold, Frame 
     const bool is_granted = has_a_lease(self, rule, exit);
     if (hold && is_ample_backlog(window, self->now_s, held_packets(hold)) && (window->is_overloaded || (is_granted && excess)))
         return true;
-    return (is_granted || has_a_slow_way(window, self->now_s)) && !has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length);
+    return has_a_way(self, rule, exit) && !has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length);
 }
 
+/* With no room, a lane that has a way sheds its hosts' packets. So only a backlog gets here, which is in memory already. */
 static void hold_packet(Loop *self, Rule *rule, Exit *exit, Frame frame, Label label) {
-    if (!has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length))
+    if (!has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length) && !has_a_way(self, rule, exit))
         return count(self, rule, NO_PATH);
     if (!find_hold(self, rule->key, exit->group))
         append(&self->holds, &(LaneHold){.key = rule->key, .tag = rule->tag, .group = exit->group}, sizeof(LaneHold));

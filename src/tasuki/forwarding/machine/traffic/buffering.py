@@ -4,6 +4,7 @@ A node cannot tell whether a packet has a path, so it drops a packet only for la
 order once it is stale. With no leader, packets wait until there is a leader.
 """
 
+import contextlib
 import heapq
 import math
 from collections import Counter, deque
@@ -30,6 +31,7 @@ class _Lot:
     batch: Batch
     since_s: float
     is_late: bool
+    charged_bytes: int
 
 
 class Taken(NamedTuple):
@@ -51,6 +53,7 @@ class PacketBuffer:
         self._found: dict[str, int] = {}  # By deployment, the newest lot at its last sweep.
         self._clock_s = 0.0  # It stands still while the node is paused.
         self._bytes: Counter[str] = Counter()
+        self._takes_all = False
         self.packets: Counter[str] = Counter()  # By deployment.
 
     def __contains__(self, end: NoRoute) -> bool:
@@ -70,20 +73,34 @@ class PacketBuffer:
 
     def put(self, end: NoRoute, batch: Batch) -> bool:
         """Says whether there was room."""
-        if not self._make_room(end, batch):
+        deployment = end.vertex.generation.routes.deployment
+        fits = has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES)
+        if not (fits or self._takes_all):
             return False
+        charged_bytes = batch.frame_bytes if fits else 0
+        self._bytes[deployment] += charged_bytes
+        self.packets[deployment] += batch.packets
         self._newest_lot += 1
         since_s = self._clock_s - end.vertex.waited_s
         is_late = end.vertex.is_passed or end.vertex.duty is Duty.PASS  # It ran before those that pass on.
-        self._open(end).append(_Lot(self._newest_lot, batch, since_s, is_late))
+        self._open(end).append(_Lot(self._newest_lot, batch, since_s, is_late, charged_bytes))
         return True
+
+    @contextlib.contextmanager
+    def taking_all(self) -> Iterator[None]:
+        """For packets that had room elsewhere on this node. What does not fit takes no room from others."""
+        self._takes_all = True
+        try:
+            yield
+        finally:
+            self._takes_all = False
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
         """Like `put`, for packets that are older than all that wait there."""
         if not self.put(end, batch):
             return False
         lots = self._lots[end]
-        lots.appendleft(replace(lots[0], batch=lots.pop().batch))
+        lots.appendleft(replace(lots[0], batch=batch, charged_bytes=lots.pop().charged_bytes))
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
@@ -114,13 +131,13 @@ class PacketBuffer:
 
     def take(self, end: NoRoute) -> Batch:
         """Some of the packets that have waited longest."""
-        batch = self._lots[end].popleft().batch
+        lot = self._lots[end].popleft()
         deployment = end.vertex.generation.routes.deployment
-        self._bytes[deployment] -= batch.frame_bytes
-        self.packets[deployment] -= batch.packets
+        self._bytes[deployment] -= lot.charged_bytes
+        self.packets[deployment] -= lot.batch.packets
         if not self._lots[end]:
             self._close(end)
-        return batch
+        return lot.batch
 
     def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
         """Drops the stale packets that the last sweep found, once for each number. A negative one drops all.
@@ -155,14 +172,6 @@ class PacketBuffer:
         self._sweeps.pop(deployment, None)
         self._found.pop(deployment, None)
         self._bytes, self.packets = +self._bytes, +self.packets
-
-    def _make_room(self, end: NoRoute, batch: Batch) -> bool:
-        deployment = end.vertex.generation.routes.deployment
-        if not has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES):
-            return False
-        self._bytes[deployment] += batch.frame_bytes
-        self.packets[deployment] += batch.packets
-        return True
 
     def _open(self, end: NoRoute) -> deque[_Lot]:
         if end not in self._lots:

@@ -91,8 +91,21 @@ class Ports:
 
     def put_in_backlog(self, entrance: Vertex, pieces: list[Batch]) -> None:
         for piece in pieces:
-            if not self._buffer.put(NoRoute(entrance, UNRUN), piece):
+            if self._buffer.put(NoRoute(entrance, UNRUN), piece):
+                continue
+            if entrance.buffers_all:
                 self._books.count_out(entrance.tag, "no_path", piece.packets)
+            else:
+                self._shed(entrance, piece)
+
+    def _shed(self, entrance: Vertex, piece: Batch) -> None:
+        """Drops packets that have only just come. No count has shown them, so they need not have entered."""
+        within_demand = Batch(*self._loop.shed_excess(*piece, 0)).packets
+        if excess := piece.packets - within_demand:
+            self._books.count_out(entrance.tag, "over_demand", excess)
+        if within_demand:
+            self._books.count_in(entrance, "entered", -within_demand)
+            self._books.count_outside(entrance.generation.routes.deployment, "fabric_overload", within_demand)
 
     def take_backlog(self, entrance: Vertex) -> bool:
         """Lets one turn's worth enter, if it may. Says whether another turn would let more.
