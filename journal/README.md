@@ -332,7 +332,6 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 
 [known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
-- [A rack that restarts unheard in a stop leaves a false gap if the leader changes](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)

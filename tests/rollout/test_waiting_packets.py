@@ -22,7 +22,6 @@ from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
 from tests.rollout.test_returning_machines import send_busily
 from tests.rollout.test_shown_counts import shown
 from tests.rollout.test_stops import stop
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def deployed() -> Scenario:
@@ -201,10 +200,7 @@ def test_a_rack_with_no_path_drops_at_once_again_when_its_controller_is_back():
     assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (40, 0)
 
 
-@pytest.mark.parametrize(
-    "has_new_leader",
-    [False, pytest.param(True, marks=known_issue("Only the first leader had the time."))],
-)
+@pytest.mark.parametrize("has_new_leader", [False, True])
 def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap(has_new_leader):
     cluster = deployed()
     stop(cluster)
@@ -219,7 +215,35 @@ def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap(has_new_le
         cluster.leader = cluster.leader_type(cluster)
     cluster.out_of_reach.clear()
     idle(cluster, 6)
-    expect_once_mended(not cluster.leader.state.totals.get("a", Totals()).count_gaps)
+    assert not cluster.leader.state.totals.get("a", Totals()).count_gaps
+
+
+@pytest.mark.parametrize("skew_s", [-1000, 0, 1000])
+@pytest.mark.parametrize("restarts_after_the_start", [False, True])
+def test_a_later_leader_knows_whether_a_rack_restarted_before_its_routes_whatever_its_clock_says(
+    restarts_after_the_start, skew_s
+):
+    def restart_the_rack() -> None:
+        cluster.wiring.kill(RACKS[0])
+        cluster.wiring.start(RACKS[0])
+
+    cluster = deployed()
+    stop(cluster)
+    cluster.out_of_reach.add(RACKS[0])
+    restart_the_rack()
+    idle(cluster, 3)
+    cluster.change(stopping.resume, "operator")
+    while not ((current := cluster.leader.state.current("a")) and current.release):
+        idle(cluster, cluster.tick_s)
+    if restarts_after_the_start:
+        restart_the_rack()
+    cluster.send_version("a", cluster.build("a", "x", entries="edit"))
+    idle(cluster, 8)
+    cluster.leaders_skew_s = skew_s
+    cluster.leader = cluster.leader_type(cluster)
+    cluster.out_of_reach.clear()
+    idle(cluster, 8)
+    assert cluster.leader.state.totals.get("a", Totals()).count_gaps == restarts_after_the_start
 
 
 @pytest.mark.parametrize("kept_counts_percent", [0, 100])

@@ -164,7 +164,9 @@ def _admit_boot(situation: Situation, name: str, report: NodeReport) -> None:
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]
         elif name in generation.routing.copiers or name in situation.endpoints_of(generation):
-            is_short = has_lost_counts and not last_counts.has_run_since(situation, name, generation.number)
+            is_short = has_lost_counts and not last_counts.has_run_since(
+                situation, name, generation.number, generation.committed_after
+            )
             restarted = generation.restarted | {name} if is_short else generation.restarted
             situation.update_generation(generation, invited=generation.invited - {name}, restarted=restarted)
     for link in list(state.hold_downs):

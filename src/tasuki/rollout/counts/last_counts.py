@@ -6,6 +6,7 @@ they outdate is marked as `recounted`, and `settlement.py` corrects its losses o
 A node that is dead has `await_successor_s` to come back before any count of its is reported as lost.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
@@ -14,7 +15,7 @@ from msgspec import structs
 
 from tasuki.forwarding import NodeReport
 from tasuki.forwarding.node import LastCounts
-from tasuki.rollout.model.count_records import Tally
+from tasuki.rollout.model.count_records import Tally, Uptime
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import is_kept
@@ -61,7 +62,7 @@ def with_packet_counts(situation: Situation, node: str, tally: Tally, last: Last
         has_moved = bool(Counter(last.counts.get(name)) - Counter(counts.get(name)))
         is_source = is_rack or node in generation.routing.copiers
         had_it = generation.stage is not Stage.PENDING and not has_run_since(
-            situation, node, generation.number
+            situation, node, generation.number, generation.committed_after
         )
         if had_it and (is_source or has_moved):
             state.generations[generation.number] = replace(
@@ -87,10 +88,31 @@ def _awaits(state: State, deployment: str, node: str) -> bool:
     return totals is not None and totals.unsettled is not None and node in totals.unsettled.awaited
 
 
-def has_run_since(situation: Situation, node: str, generation: int) -> bool:
-    """Say whether a node's present process is older than a generation, so that no earlier one had it."""
-    booted_s = situation.observed.booted_s.get(node)
-    return booted_s is not None and generation > situation.memory.serial_by(booted_s)
+def has_run_since(situation: Situation, node: str, generation: int, committed_after: Uptime | None) -> bool:
+    """Say whether a node's present process is older than a generation, so that no earlier one ran it."""
+    if (booted_s := situation.observed.booted_s.get(node)) is None:
+        return False
+    return generation > situation.memory.serial_by(booted_s) or booted_s < _earliest_s(
+        situation, committed_after
+    )
+
+
+def latest_moment(situation: Situation) -> Uptime | None:
+    """Return a moment that has just passed."""
+    heard_s, reports = situation.observed.heard_s, situation.observed.reports
+    node = max(filter(situation.up, heard_s), key=lambda name: (heard_s[name], name), default=None)
+    return Uptime(node, reports[node].boot, reports[node].uptime_s) if node else None
+
+
+def _earliest_s(situation: Situation, moment: Uptime | None) -> float:
+    """Return the earliest that a moment can have been, by this leader's clock.
+
+    However slowly the node's first report came, it was made in this leader's term.
+    """
+    observed = situation.observed
+    if not (moment and (report := observed.reports.get(moment.node)) and report.boot == moment.boot):
+        return -math.inf
+    return situation.memory.term_began_s - observed.first_uptimes_s[moment.node] + moment.uptime_s
 
 
 def is_successor_due(situation: Situation, node: str) -> bool:

@@ -56,8 +56,10 @@ def note_missing_counts(situation: Situation, closed: Generation) -> None:
     awaited = dict(unsettled.awaited)
     for node in sorted(late):
         is_source = node in sources or (node in awaited and awaited[node].is_source)
-        since = min(closed.number, awaited[node].since) if node in awaited else closed.number
-        awaited[node] = AwaitedCounts(_boot(state, node), closed.number, is_source, since)
+        since, moment = closed.number, closed.committed_after
+        if node in awaited and awaited[node].since < since:
+            since, moment = awaited[node].since, awaited[node].committed_after
+        awaited[node] = AwaitedCounts(_boot(state, node), closed.number, is_source, since, moment)
     given_up = unsettled.given_up | (recovered & situation.fabric.endpoints.keys())
     unsettled = replace(unsettled, awaited=awaited, crashed=unsettled.crashed | crashed, given_up=given_up)
     _store(situation, closed.deployment, unsettled)
@@ -147,7 +149,9 @@ def _after_news(situation: Situation, unsettled: Unsettled) -> Unsettled:
     state, awaited = situation.state, {}
     crashed, given_up = set(unsettled.crashed), set(unsettled.given_up)
     for node, stored in unsettled.awaited.items():
-        is_present_boots = _boot(state, node) != stored.boot and has_run_since(situation, node, stored.since)
+        is_present_boots = _boot(state, node) != stored.boot and has_run_since(
+            situation, node, stored.since, stored.committed_after
+        )
         counts = replace(stored, boot=_boot(state, node)) if is_present_boots else stored
         has_left = counts.boot and counts.boot == state.tallies.get(node, Tally()).left_boot
         if has_left or _has_given_final_counts(state, node, counts.generation):

@@ -130,16 +130,26 @@ class Checkpoint:
 
 
 @dataclass(frozen=True, slots=True)
+class Uptime:
+    """A moment, by the steady clock of one node's process. Unlike a leader's time, any leader can read it."""
+
+    node: str
+    boot: str
+    uptime_s: float
+
+
+@dataclass(frozen=True, slots=True)
 class AwaitedCounts:
     """A node in this `boot` has yet to give its final counts of this generation, and of earlier ones.
 
-    `since` is the earliest generation for which it is awaited.
+    `since` is the earliest generation for which it is awaited, and `committed_after` is that generation's.
     """
 
     boot: str
     generation: int
     is_source: bool
     since: int = 0
+    committed_after: Uptime | None = None
 
 
 @dataclass(frozen=True, slots=True)

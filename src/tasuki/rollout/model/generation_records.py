@@ -8,6 +8,7 @@ from functools import cached_property
 from tasuki.forwarding import Deliver, Run
 from tasuki.forwarding.terms import NO_VOTE, ReplicaSet
 from tasuki.place import Load, Routing
+from tasuki.rollout.model.count_records import Uptime
 from tasuki.rollout.model.indexed import IndexedTable, inverted, mapped
 
 
@@ -123,6 +124,8 @@ class Generation:
     misplaced_racks: frozenset[str] = frozenset()
     """The racks that it could not relieve as standbys, or could not make standbys. See `standbys.py`."""
     ride: Ride | None = None
+    committed_after: Uptime | None = None
+    """Set if it has `invited` endpoints. A later leader may be the first to hear that they restarted."""
 
     @property
     def absences(self) -> Mapping[str, Absence]:

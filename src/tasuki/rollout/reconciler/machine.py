@@ -82,7 +82,7 @@ class Reconciler:
         self._fabric_revision = _fabric_revision(state)
         self._now_s = now_s
         self._observed = Observed()
-        self._memory = Memory()
+        self._memory = Memory(term_began_s=now_s)
         self._situation = Situation(network, state, self._observed, now_s, policy, self._memory)
         self._admission = Admission(self.situation, splitters)
         self._upkeep = Upkeep(self.situation, self._admission, splitters)

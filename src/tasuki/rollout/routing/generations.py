@@ -11,7 +11,7 @@ from dataclasses import replace
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.place import TOLERANCE_MBPS
-from tasuki.rollout.counts import accounts, counters, losses
+from tasuki.rollout.counts import accounts, counters, last_counts, losses
 from tasuki.rollout.counts.settlement import note_missing_counts
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.generation_records import Generation, Stage
@@ -120,7 +120,8 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     custody.pass_on(
         situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
     )
-    situation.update_generation(pending, stage=Stage.COMMITTED)
+    moment = last_counts.latest_moment(situation) if pending.invited else None
+    situation.update_generation(pending, stage=Stage.COMMITTED, committed_after=moment)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)
     forget_saved_cells(situation.state, deployment, keeping=_declared_registers(situation, pending))

@@ -73,6 +73,7 @@ class Memory:
     Forgetting any of it costs only another attempt.
     """
 
+    term_began_s: float = -math.inf
     drains: dict[str, Setback] = field(default_factory=dict)
     """The failed drains, by switch."""
     routes: dict[str, Setback] = field(default_factory=dict)

@@ -43,6 +43,8 @@ class Observed:
     """The last report of each node's previous boot, which the planner may not have seen."""
     booted_s: Mapping[str, float] = field(default_factory=dict)
     """A time, on this leader's clock, by which the process of each node's latest report had started."""
+    first_uptimes_s: Mapping[str, float] = field(default_factory=dict)
+    """The uptime in that process's first report to this leader."""
     is_complete: bool = False
     """Whether every node has been heard of.
 
@@ -137,6 +139,7 @@ class Observer:
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._booted_s = IndexedTable[str, float]()
+        self._first_uptimes_s = IndexedTable[str, float]()
         self._faultless = IndexedTable[int, frozenset[str]]()
         self._ailing: set[str] = set()
         self._troubles: dict[str, set[int]] = {}
@@ -163,6 +166,7 @@ class Observer:
                 back=dict(self._back),
                 before_restart=dict(self._before_restart),
                 booted_s=self._booted_s.snapshot,
+                first_uptimes_s=self._first_uptimes_s.snapshot,
                 is_complete=not self._unheard,
                 news=self._news,
                 pressing_news=self._news - self._minor_news,
@@ -211,6 +215,7 @@ class Observer:
             self._latest_revision = max(self._latest_revision, report.revision)
             if earlier is None or earlier.boot != report.boot:
                 self._booted_s[node] = now_s - report.uptime_s
+                self._first_uptimes_s[node] = report.uptime_s
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
