@@ -56,6 +56,10 @@ A table that is nearly full moves rows in most batches, and each would stop all 
 Seed 820002 was taken for the owner's case, and is not. Its one packet had been written to the link to its rack in the instant before a cut of 2 s. Nothing else awaited that link, so neither end fenced it,
 and the packet arrived on the healing. It was in flight behind the hop that failed, which the promises leave uncounted. The world's judge allows such a packet only 0.5 s, and was not changed, so that seed failed after this change too.
 
+Packets inside a cut link were thought to come out when it heals, ahead of the session's end, since the kernel retransmits them. A fix for that changed nothing: every session is reset when it ends, so they are lost and counted.
+A test now holds that. Only packets that the receiver's kernel already had, or that the network itself keeps, can come out late and uncounted.
+To count them, the receiver would have to note what arrives over a fence time after it last spoke, and count that if the session then ends. That was not built.
+
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.
 

@@ -7,19 +7,26 @@ import multiprocessing
 import os
 import signal
 import socket
+import struct
 import time
 from collections import Counter
 
 import pytest
 
+from tasuki import tcp
 from tasuki.emulator.datapath.frames import ALIVE, FENCED, HEADER
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Phase
+from tasuki.wire.trains import SO_ATTACH_FILTER, attach_program
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
 from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
+
+DROP_ALL, ACCEPT_ALL = (struct.pack("HBBI", 6, 0, 0, kept_bytes) for kept_bytes in (0, 1 << 20))
+"""Socket filters, each of one BPF instruction that returns."""
+LONGER_THAN_A_RETRANSMISSION_S = 2.5
 
 
 def counts_are_exact(packets):
@@ -186,6 +193,27 @@ async def test_a_fenced_switch_is_told_so_in_the_last_bytes_of_its_session(start
         rig.nodes["a"].probe(frozenset({"b"}))
         await until(lambda: "b" in rig.progress(1)["a"].cut)
         assert session.recv(1 << 16, socket.MSG_PEEK).endswith(FENCED)
+
+
+async def test_nothing_comes_out_of_an_ended_session_when_its_cut_heals(start_rig):
+    rig = await start_rig(one_machine=False)
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    sender = rig.nodes["a"]._links.by_neighbour["b"]
+    with rig.nodes["b"]._links.by_neighbour["a"].session.dup() as far_end, rig.stopped("b"):
+        attach_program(far_end, SO_ATTACH_FILTER, DROP_ALL)
+        with rig.nodes["a"].exclusive():
+            sender.announce_fence()
+        await until(lambda: tcp.is_unacknowledged(sender.session))
+        rig.nodes["a"].take_down()
+        before_the_cut = received_bytes(far_end)
+        attach_program(far_end, SO_ATTACH_FILTER, ACCEPT_ALL)
+        await asyncio.sleep(LONGER_THAN_A_RETRANSMISSION_S)
+        assert received_bytes(far_end) == before_the_cut > 0
+
+
+def received_bytes(session):
+    """By the kernel's count, since the node may have read them."""
+    return struct.unpack("128xQ", session.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 136))[0]
 
 
 @known_issue("A machine that answers nothing for so long cannot be told from one that hangs.")
