@@ -1,14 +1,19 @@
 """A host gets each flow in order, whatever an edit or an upgrade does to its port."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
+from tasuki.rollout.draining import boarding
 from tasuki.rollout.hardware import machines
+from tasuki.rollout.model.records import Machine
+from tasuki.rollout.view.jobs import run_here
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import idle, whole_rack
-from tests.simulator.ports import HostPromises
+from tests.rollout.test_riding_out import role, routes, with_a_bystander
+from tests.simulator.ports import HostPromises, say_goodbye
 
 RACKS = sorted(small_clos(pods=3).endpoints)
 FIRST = ((1, 0), (2, 2), (3, 4))
@@ -131,7 +136,7 @@ def test_an_edit_beside_a_rack_that_is_out_of_reach_reorders_no_flow(places):
     cluster.expect_all_in_order()
 
 
-def upgrade(cluster: Edits, rack: str) -> None:
+def upgrade(cluster: Scenario, rack: str) -> None:
     outdated = {rack: cluster.wiring.processes[rack].boot}
     cluster.change(machines.hear, "m", machines.Report(THIS_SOFTWARE, 0, outdated, True, {}))
 
@@ -157,3 +162,44 @@ def test_no_flip_begins_between_the_order_to_restart_a_rack_and_its_leaving():
     cluster.wait(3)
     assert cluster.leader.state.current("a").number == current
     cluster.until(lambda: cluster.deployment("a").live_version == 3)  # Its supervisor may never obey.
+
+
+def send_one_flow(cluster: Scenario) -> None:
+    port = cluster.promises.stored["a"][1].chain.service.ports[0]
+    cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 2))
+
+
+@pytest.mark.parametrize("away_s", [0.2, 0.3, 0.4])
+def test_an_upgrade_reorders_no_flow_that_returns_from_a_ride(away_s):
+    """It returns behind a barrier, and to another of the rack's leaves."""
+    cluster = Scenario(small_clos(pods=3))
+    switches, build = frozenset(cluster.fabric.switches), cluster.build("a", "x", blocks=2)
+    spines = {each for each in switches if "spine" in each}
+    cluster.acknowledge("a", build, cluster.propose("a", build, switches - spines))
+    cluster.settle()
+    idle(cluster, 1)
+    first, cluster.send_packets = len(cluster.promises.arrivals), partial(send_one_flow, cluster)
+    other, host = cluster.build("b", "x", blocks=2, copies=1, pps=1), routes(cluster).carrying & spines
+    cluster.acknowledge("b", other, cluster.propose("b", other, switches - host))
+    cluster.until(lambda: routes(cluster).granted)
+
+    upgrade(cluster, rack := build.chain.service.ports[1].endpoint)
+    cluster.until(lambda: cluster.leader.state.node(rack).is_restarting)
+    say_goodbye(cluster.wiring, cluster.wiring.processes[rack])
+    cluster.wiring.kill(rack)
+    cluster.wait(away_s)
+    cluster.wiring.start(rack)
+    cluster.wait(2)
+    idle(cluster, 1)
+    serials = [each.serial for each in cluster.promises.arrivals[first:]]
+    assert serials == list(range(serials[0], len(cluster.promises.packets)))
+
+
+def test_rides_keep_a_rack_waiting_only_for_a_while():
+    cluster = with_a_bystander()
+    switch, situation = role(cluster, "relay"), cluster.situation.draft()
+    outdated = {rack: situation.state.node(rack).boot for rack in cluster.fabric.endpoints}
+    for waited_s, may_ride in ((1, True), (cluster.policy.settle_after_restarts_s + 1, False)):
+        machine = Machine(THIS_SOFTWARE, outdated=outdated, has_turn=True, changed_s=cluster.now_s - waited_s)
+        situation.state.machines["m"] = machine
+        assert bool(run_here(boarding.riders(situation, [switch]), cluster.network)) == may_ride

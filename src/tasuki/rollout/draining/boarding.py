@@ -130,6 +130,8 @@ def _is_fit(situation: Situation, generation: Generation, switches: Collection[s
         return False
     if any(link_ends(link) <= routing.lasting for link in state.hold_downs):
         return False
+    if restarts.has_kept_a_rack_waiting(situation, generation):
+        return False
     return not (
         has_lost_a_part(situation, generation) or riding_out.needs_fresh_routes(situation, generation)
     )

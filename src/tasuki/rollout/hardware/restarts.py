@@ -18,6 +18,7 @@ from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.records import RESTART, Machine, Step
 from tasuki.rollout.model.state import Maintenance, State
+from tasuki.rollout.routing.riding_out import needs_fresh_routes
 from tasuki.rollout.view.giving_up import is_given_up
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
@@ -102,6 +103,9 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
     What a rack's hosts send waits until it has new routes, and those take longer the more there are to lay.
     Packets for it may wait at their own rack meanwhile, and so may the packets of a flip. They would be lost
     with that rack. So a deployment's racks go one at a time, and once its routes are at rest.
+
+    A ride is no rest. Its barriers would wait with the packets for the rack, and the packets behind them
+    would go on in the old routes after the repair had passed them.
     """
     state, policy = situation.state, situation.policy
     users: dict[str, set[str]] = defaultdict(set)
@@ -113,10 +117,12 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
         name for name in state.nodes.restarting if situation.observed.down.get(name, math.inf) > recently_s
     ]
     busy = set[str]().union(*(users[name] for name in away))
-    is_patient = situation.now_s < machine.changed_s + policy.settle_after_restarts_s
+    is_patient = _is_patient(situation, machine)
     for deployment in state.deployments.values():
         in_use = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.CLOSED]
         if len(in_use) > 1 and (is_patient or _is_flipping(situation, in_use)):
+            busy.add(deployment.name)
+        if any(each.ride and (is_patient or not needs_fresh_routes(situation, each)) for each in in_use):
             busy.add(deployment.name)
     room = policy.racks_at_once - sum(bool(users[name]) for name in away)
     for name, boot in sorted(machine.outdated.items()):
@@ -129,6 +135,19 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
                     del state.generations[generation.number]
             busy |= users[name]
             room -= bool(users[name])
+
+
+def _is_patient(situation: Situation, machine: Machine) -> bool:
+    return situation.now_s < machine.changed_s + situation.policy.settle_after_restarts_s
+
+
+def has_kept_a_rack_waiting(situation: Situation, generation: Generation) -> bool:
+    """Say whether a rack of these routes has long been next to restart. Rides in a row could starve it."""
+    for machine in situation.state.machines.values():
+        are_racks_next = machine.has_turn and machine.outdated.keys() <= situation.fabric.endpoints.keys()
+        if are_racks_next and not _is_patient(situation, machine):
+            return not machine.outdated.keys().isdisjoint(generation.routing.entries)
+    return False
 
 
 def _is_flipping(situation: Situation, in_use: list[Generation]) -> bool:
