@@ -5,6 +5,10 @@ The [changelog](../../CHANGELOG.md) has those that matter most.
 ## Bugs
 
 - A burst of up to 16,384 digests reaches the controller whole. At 40,000 packets a second, part of a burst of 10,000 was lost as `digest_over_rate`.
+- An upgrade no longer loses the packets that a rack is buffering. It waits for them, and `tasuki machines` says so.
+- An upgrade restarts no rack while one of its deployments rides out an outage, which could reorder flows.
+- An edit during an overload no longer drops a port's backlog as `no_path`.
+- `count_gaps` no longer rises for a rack that restarted in a planned stop, if the leader changes before that rack is heard.
 - A register waits for resumed packets that are only on a slow link. After 2 s they used to be dropped as `overtaken`, although no node had failed.
 - With switches that take long to reprogram, an edit that fits no longer gets 503 while it waits for room.
 - A rack no longer sends into a path that has broken while it was idle, or whose failure it has yet to hear of. It needs a [lease](../../docs/design/forwarding.md#leases), and otherwise keeps its packets for any later routes. The first packet after 2 s of rest, or after a flip, waits for one round trip.
