@@ -128,6 +128,7 @@ def test_a_planned_stop_keeps_registers_and_counters(rig, awaited):
     with tenant.sending():
         tenant.await_more()
     tenant.await_that_all_is_accounted_for()
+    before = len(tenant.arrivals)
     rig.client.stop_cluster()
     rig.cluster.signal(signal.SIGKILL, *rig.fabric.switches)
     if awaited:
@@ -137,8 +138,13 @@ def test_a_planned_stop_keeps_registers_and_counters(rig, awaited):
     with tenant.sending():
         tenant.await_more()
     tenant.await_that_all_is_accounted_for()
-    assert [number for _, number in tenant.arrivals] == list(range(len(tenant.arrivals)))
-    assert tenant.counts()["ingress.hits"] == [(len(tenant.arrivals), len(tenant.arrivals) * FRAME.size)]
+    # Until a switch of its last rack is back, a packet is numbered, and then dropped as `no_path`.
+    numbers = [number for _, number in tenant.arrivals]
+    numbered = numbers[-1] + 1
+    stranded = 0 if awaited else rig.client.deployment(NAME).drops.get("no_path", 0)
+    assert numbers == sorted(set(numbers)) and numbers[:before] == list(range(before))
+    assert numbered - len(numbers) <= stranded
+    assert tenant.counts()["ingress.hits"] == [(numbered, numbered * FRAME.size)]
 
 
 def test_what_stock_switches_cannot_do_is_refused_by_name(rig):
