@@ -65,19 +65,3 @@ The outside check's WAN seed 22, which had ended with packets in no count, had n
 
 Halving the wait after a move changed those figures by -0.6 to +0.3 s, and was not kept. Sweeps during a step were not built. They need a config's revision, and the step is
 giving out the same serials to generations. A block of serials would have to be set aside, and the step's own sweep moved to its end.
-
-## Details that promises.md leaves out
-
-These hold as of 0.7.0.
-
-### What a fault can cost
-
-| fault | what is lost | for how long | how it is counted |
-|---|---|---|---|
-| An endpoint dies with its machine, and one of its switches dies too. | The same | The same | `switch_failure` is too high by all the tenant's traffic since the rack's last report, up to 2 s earlier. A packet that entered and died there may go uncounted. |
-| Only the control plane cannot reach a node. | Nothing. If a real failure then needs new routes, those do without such a switch. | Changes that would strand it wait. | Such an endpoint's flows show as stranded, and its deliveries as `switch_failure`, until it is heard again. |
-
-Three kinds of drop are not charged to their own tenant. Those beyond an endpoint's 128th port, and those on a VNI whose owner its machine has not been told of, are counted for the operator.
-If a host sends several VNIs in one call (`UDP_SEGMENT`), an `endpoint_overload` counts against the first.
-
-A standby that has taken over stays in charge until a leader lays new routes. No capacity is reserved for the packets that a returned owner passes to it.

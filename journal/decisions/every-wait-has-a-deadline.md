@@ -47,26 +47,3 @@ They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the ru
   A blocked drain is still tried whenever something changes, and otherwise every 30 s.
   To withdraw `allow_drops` while flows are being dropped takes back what was granted under it. Those switches return to service, and are drained again if that does no harm.
   One that is powered off is `blocked` until it is back.
-
-### When a rollout is blocked
-
-A failure after the acknowledgement can hold a rollout up. Once a version has waited as long as a drain of its switches may take, at least 40 s, its status has reasons under `blocked`:
-`overdue` with what it waits for, and why it cannot be placed elsewhere. The time counts from the acknowledgement, a resumption or a start, whoever leads. In a stopped cluster the reason is `stopped`.
-A blocked rollout goes on once it can.
-
-### When a drain is blocked
-
-Versions go live even if edits never pause, and a drain never waits for edits that keep overtaking each other, or for a flip that is obstructed.
-A drain's waits are these, whoever leads:
-
-- It waits about 30 s from its request for copies to move, and then goes ahead if each segment keeps its `min_copies`. [On a full fabric](../../docs/operating/capacity.md#a-drain-of-a-full-fabric) it waits for no spare.
-- A switch whose detour lacks room waits up to 10 s for other detours to end.
-- Its time runs out after 40 s and four reprogrammings, and at least 10 s more for eight or more switches. Every switch that is not drained is then `blocked`, even for a reason that may pass.
-
-The 30 s grow by 3 s for each second beyond the first of the fabric's longest `reprogram_ms`. So do an edit's waits for room.
-The time begins again if the request gets more switches or links, or `allow_drops` changes. A blocked drain is still tried whenever something changes, and otherwise every 30 s.
-
-To withdraw `allow_drops` while flows are being dropped takes back what was granted under it. Those switches return to service, and are drained again if that does no harm.
-One that is powered off is `blocked` until it is back.
-
-A paused deployment's copies are rebuilt and moved like any others. On a full fabric they may find no room beside a newer version that waits.

@@ -44,14 +44,3 @@ On real processes at 8b4c90db, on three or four cores of a loaded machine, with 
 They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the rules that they refine.
 
 - At a hop that has returned, later packets wait for the backup's queues, and 1 s for each place where earlier ones are stuck. At their port they wait for at most 2 s.
-
-### Order
-
-After a failure, later packets wait for earlier ones that are buffered in sight, and a repair's flip delivers the oldest first. Two kinds of packet can be passed:
-
-| packets | why | counted |
-|---|---|---|
-| Those in flight behind a hop at the moment when it fails | The backup may be the faster way. | no |
-| Those that a silent or cut-off switch hides, or that have no way on while later ones have | Order, no loss and a bounded wait cannot all hold. Later packets wait 1 s for each place where earlier ones are stuck, and at their port for at most 2 s. | as `late` |
-
-A late packet is delivered, and is no drop. `late` is an upper bound, since no node can see whether a packet of the same flow really passed.

@@ -157,14 +157,3 @@ These hold as of 0.7.0.
 - **Only the build that began on a packet may finish it.** So a damaged generation is repaired before its deployment flips to other segments. Packets that a failure catches in the flip itself are dropped as `switch_failure`.
 - **Packets wait for a route that may come**, through a switch that is being reprogrammed, or is silent. A drain moves such packets to another switch.
 - **Nothing expires while there is no leader.** The leader orders *sweeps*, which drop as `no_path` what has been buffered for 14 s. The node checks the age itself, so a late or mistaken order costs no younger packet.
-
-## Details that promises.md leaves out
-
-These hold as of 0.7.0.
-
-### What a fault can cost
-
-| fault | what is lost | for how long | how it is counted |
-|---|---|---|---|
-| A flow's only switch is being reprogrammed as another fails. | Nothing, within 20 s and the buffer | The flow is listed as stranded, and its next version waits, until the switch is back. | `no_path`, if that switch fails too |
-| A switch that buffers packets is left out of the routes, has no way on but through an endpoint, or misses a flip to other segments. | Those packets | Once | `switch_failure` or `no_path` |

@@ -42,16 +42,3 @@ They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the ru
 - `unknown_fate` returns to 0 once the nodes have answered. What stays comes from counts that died with their machine, a send to hosts that a crash cut short, a restore with no leader, [unread trains](../../docs/design/datapath.md#trains), or packet-outs that were given up.
 - A leader that knows its counts to be too old answers 503. It is then new, or has stored no counts for 4 s, or has not heard from a controller
   for 3 s, or has known of a failure for over 3 s and not yet counted its losses. The last holds only lists, and the status of a deployment that was hit. After 15 s of any one such cause it answers anyway.
-
-### How old counts are
-
-| field | metric | meaning |
-|---|---|---|
-| `unknown_fate` | `tasuki_deployment_packets_of_unknown_fate` | The part of `switch_failure` that may not be lost. It returns to 0 once every rack and every switch that makes copies has answered, and each other switch has answered or been dead for 4 s. What stays is the part that no survivor can know, as when counts died with their machine. |
-| `counts_age_s` | `tasuki_deployment_counts_age_seconds` | The counts may lack what has happened in this time, and nothing earlier, if one of each rack's last 16 reports came within 0.25 s. It is normally 2 to 3.5 s, and null (`+Inf`) until a new leader has stored any. |
-
-The age rises while a node or a controller is silent, a failure's loss is unknown, or the leader or the store is slow.
-
-A leader that knows its counts to be too old holds the requests that show them, and answers 503 after 2 s. That is so while it is new, or behind with the store, a controller or a failure's losses.
-After 15 s of any one such cause it answers anyway.
-With no controller it goes on refusing, unless the request has `allow_stale=true`, as those of the commands and the page do.

@@ -57,15 +57,3 @@ The longest gap in a flow of 500 packets a second when its owner is killed, in m
 - That a rack leaves no owner alone. The simulator's new rule, that no write is shown uncopied, failed two of its fixed seeds. Their histories changed before they were traced.
   By reading, a rack is now tried when entries are short for a switch, and a standby that is cut off counts as a silent one does.
   Two of 900 fresh seeds then showed an owner that reached no node at all, and answered a controller's writes. Such writes now wait.
-
-## Details that promises.md leaves out
-
-These hold as of 0.7.0.
-
-### Registers and counters
-
-A program's counters are stored every 5 s while they count, and in full before a switch is reprogrammed or granted. That is less often if the cluster has more than
-100,000 cells in use. Each request reads them from the switches, and stores them before it answers. So no failure of a switch, a machine or the leader takes back a count that was shown.
-After a crash, the switch's next process brings what it had counted since they were last stored. That is lost [if its machine died too](../../docs/design/forwarding.md#counting-losses), or if a cell of the deployment is set while the switch is down.
-The counters' `losses` and an event report this, and also a switch that is not back within 4 s.
-A reading names the switches that are `unreachable`, and over P4Runtime fails instead.

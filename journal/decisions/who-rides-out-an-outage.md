@@ -68,13 +68,3 @@ They hold as of 0.7.0. [The manual](../../docs/reference/promises.md) has the ru
 | Each register has only one of its holders, its arbiter and the relays of its streams out, and the two members that stay are as far apart as its holders. A drain takes no member. | The same |
 | The switch makes no copies of its packets, and its next pipeline has the deployment's segments and room for its cells. | The same |
 | Its `min_copies` is 1. | The same, and the detour must have a backup for each switch but a rack's last. |
-
-### Riding out an outage
-
-A deployment rides only if its `min_copies` is 1, its backups have room for its flows, and a buffer holds its declared rate for the outage and 0.6 s more, or for 3 s if that is less.
-Each of its registers must keep two members in service, as far apart as its holders, and a drain takes no member. [Otherwise](#details-that-promisesmd-leaves-out) it first gets a detour, with backups of its own.
-With `min_copies` above 1, that detour has a backup for each switch but a rack's last.
-
-Writes to its entries go on without a host that is out, and that host takes packets again only once it has them.
-After 3 s on its backups it gets fresh routes, and after a drain at once. A drain takes a copy only once its successor has taken over, unless that cannot be placed or [the fabric is full](../../docs/operating/capacity.md#a-drain-of-a-full-fabric).
-Only a leader brings a switch back. With no leader, flows stay on their backups, and a failure that lasts until a buffer is full costs the packets beyond it, as `no_path`.
