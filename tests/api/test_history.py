@@ -247,6 +247,23 @@ def test_an_undo_of_a_restore_brings_back_no_row_that_was_deleted_since(
     assert written(client) == {103: 9}
 
 
+def test_an_undo_behind_a_pause_brings_back_no_deleted_row_after_an_edit_that_kept_the_entries(app):
+    def apply(rows: dict[int, int], **keys) -> int:
+        document = json.loads(app.body(**keys))
+        document["entries"]["table_entries"] += [row(LAST, key, to) for key, to in rows.items()]
+        return client.apply("app", json.dumps(document).encode()).version
+
+    client = app.client
+    client.wait_until_live("app", apply({102: 1}))
+    client.pause("app")
+    without_it, with_it = apply({}, keep_entries=False), apply({102: 2}, keep_entries=False)
+    client.write("app", delete=[row(LAST, 102)])
+    client.restore("app", without_it)
+    apply({102: 7}, keep_entries=True)
+    client.restore("app", with_it)
+    assert written(client) == {}
+
+
 @pytest.mark.parametrize("then", ["restores again", "replaces the entries"])
 def test_an_undo_takes_a_backups_rows_for_no_writes_although_a_later_version_set_them_aside(
     app, command, tmp_path, then

@@ -153,7 +153,13 @@ class SpaceMerge:
             written = {key for key, _ in followed.values()}
             yield from job.undoing.bring_back(space, rows, file, written, conversion.row)
         yield from self._add_writes_that_serve(rows, file)
-        returned = (followed[key][0] for key in uncovered if key in followed)
+        # A held version that keeps the entries keeps their file too, beside which a deletion leaves no trace.
+        hides_deletions = mode is Mode.KEEP and self._edit.is_held
+        returned = (
+            followed[key][0]
+            for key in uncovered
+            if key in followed and (followed[key][1] or not hides_deletions)
+        )
         yield from job.undoing.note_returned(space, returned, rows, file)
         yield from self._set_aside(conversion, writes, followed, rows)
         if unrated and rates_table(job.schema, space):  # A later undo is to give those rates back after all.
