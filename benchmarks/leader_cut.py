@@ -18,19 +18,19 @@ from benchmarks.main_job.workloads import prepare
 from benchmarks.promises.cluster import started
 from benchmarks.promises.machines import Machines
 from tasuki.client import Client
-from tasuki.emulator.traffic import Version, read_versions
+from tasuki.emulator.traffic import TrafficVersion, read_versions
 from tasuki.workload.families import DEFAULT_FAMILY
 
 UNDER_WAY_S = 0.05
 REST_S = 10.0
 
 
-def live_at_s(client: Client, version: Version) -> float:
+def live_at_s(client: Client, version: TrafficVersion) -> float:
     client.wait_until_live(version.name, client.apply(version.name, version.request()).version)
     return time.monotonic()
 
 
-def cut_round(machines: Machines, edits: list[Version], *, kills: bool) -> list[float]:
+def cut_round(machines: Machines, edits: list[TrafficVersion], *, kills: bool) -> list[float]:
     with Client.from_state(machines.state) as client, ThreadPoolExecutor() as pool:
         leader = client.cluster().leader
         pid = next(each["pid"] for each in machines.listed() if each["name"] == leader)

@@ -14,12 +14,12 @@ from statistics import fmean
 from tasuki import p4
 from tasuki.fabric import Refusal
 from tasuki.offline import read_workload
-from tasuki.offline.workload import Deployment
+from tasuki.offline.workload import WorkloadDeployment
 from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
 from tasuki.split import sharding_for, split
 
 
-def measure(network: Network, deployment: Deployment, *, steers: bool) -> dict[str, object]:
+def measure(network: Network, deployment: WorkloadDeployment, *, steers: bool) -> dict[str, object]:
     source = deployment.program
     program = p4.load_program(source if isinstance(source, bytes) else source.read_bytes())
     limits, started_s = first_limits(network, deployment.service), time.process_time()

@@ -26,7 +26,7 @@ from tasuki.cli.demo.stock import for_a_lab
 from tasuki.cli.examples import EXAMPLES
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
-from tasuki.cluster.stock_lab import Lab, running_lab
+from tasuki.cluster.stock_lab import RunningLab, running_lab
 from tasuki.emulator.traffic import Traffic
 
 _WRITERS_PPS, _WRITERS_NUMBER, _WRITE_EVERY_S = 50, 200, 0.5
@@ -43,7 +43,7 @@ class SlowEvent(threading.Event):
 
 class Run:
     def __init__(
-        self, lab: Lab, cluster: RunningCluster, exercise: Exercise, traffic: Traffic, seed: int
+        self, lab: RunningLab, cluster: RunningCluster, exercise: Exercise, traffic: Traffic, seed: int
     ) -> None:
         self._lab, self._cluster, self._exercise, self._traffic = lab, cluster, exercise, traffic
         self._client, self._random = exercise.client, random.Random(seed)

@@ -38,7 +38,7 @@ def _with_a_fault(keys: dict[str, Any], tests: list[Any]) -> tuple[dict[str, Any
         if program.tables().keys() >= {row["table"] for row in keys["entries"]["table_entries"]}:
             entries = p4.load_entries(keys["entries"], program)
             version = trial.Unsplit("", b"", program, entries, read_service(keys))
-            if any(not version.delivered(version.run(t.port, t.frame, p4.State())) for t in passing[:8]):
+            if any(not version.delivered(version.run(t.port, t.frame, p4.ArrayState())) for t in passing[:8]):
                 return keys["program"], node["name"]
         node["true_next"], node["false_next"] = node["false_next"], node["true_next"]
     raise SystemExit("No inverted condition drops a packet. Try another seed.")

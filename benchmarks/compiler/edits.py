@@ -26,7 +26,7 @@ from benchmarks.compiler.families import print_table
 from tasuki.control.compiling.builds import compile_version, decode_split
 from tasuki.control.compiling.request import read_sent_request
 from tasuki.emulator.engine import Segment
-from tasuki.emulator.traffic import Version, read_versions
+from tasuki.emulator.traffic import TrafficVersion, read_versions
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.memo import Memos
 from tasuki.place import Network, first_limits
@@ -54,7 +54,7 @@ def _processor_s() -> float:
 
 
 def compiled(
-    version: Version, limits: Limits, last: Compiled | None
+    version: TrafficVersion, limits: Limits, last: Compiled | None
 ) -> tuple[Compiled | Refusal, float, float]:
     """Return what a worker makes of a version, its processor time, and that until a draft that comes true."""
     name, body = version.name, version.request()
@@ -74,7 +74,7 @@ def compiled(
     return found, cpu_s, drafted_s.get(found.build.programs, cpu_s) if isinstance(found, Compiled) else cpu_s
 
 
-def replay(versions: Sequence[Version], limits: Limits, *, is_cold: bool) -> History:
+def replay(versions: Sequence[TrafficVersion], limits: Limits, *, is_cold: bool) -> History:
     gc.disable()  # A worker collects between its jobs.
     history, last, accepted = History(), None, None
     memos = Memos(0 if is_cold else 1 << 30)

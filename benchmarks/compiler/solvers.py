@@ -21,7 +21,7 @@ from tasuki.fabric import TAG_BYTES, Refusal, array_need, table_blocks
 from tasuki.fabric.cost import control_flow, deciding_nodes, members, table_dependencies
 from tasuki.offline import read_workload
 from tasuki.split import Limits, split
-from tasuki.split.search import Problem, Unit, Value, solve
+from tasuki.split.search import SearchUnit, SplitProblem, Value, solve
 
 COMPILED = "default, with passes"
 SOLVERS = ("hermes", "source-order", "exact", "default", COMPILED)
@@ -45,7 +45,7 @@ class Result:
     cpu_s: float
 
 
-def whole_fields(program: p4.Program) -> Problem:
+def whole_fields(program: p4.Program) -> SplitProblem:
     """A table also reads what the conditionals around it read. Headers travel anyway, and are free."""
     nodes, successors = control_flow(program)
     deciding = deciding_nodes(successors)
@@ -60,15 +60,17 @@ def whole_fields(program: p4.Program) -> Problem:
             writers[field].append(len(units))
         arrays = tuple(array_need(program.arrays[name]) for name in sorted(p4.arrays(table)))
         after = tuple((position[i], later_than >> i & 1) for i in members(later_than | not_before))
-        units.append(Unit(table.name, *table_blocks(table, program), not p4.is_glue(table), arrays, after))
+        units.append(
+            SearchUnit(table.name, *table_blocks(table, program), not p4.is_glue(table), arrays, after)
+        )
     readers[p4.EGRESS_SPEC].append(len(units))
-    units.append(Unit("the output", staged=False, follows=tuple(range(len(units)))))
+    units.append(SearchUnit("the output", staged=False, follows=tuple(range(len(units)))))
     values = (
         Value(str(field), program.bits(field), tuple(own), tuple(readers[field]))
         for field, own in writers.items()
         if program.headers[field.header].metadata
     )
-    return Problem(tuple(units), tuple(values))
+    return SplitProblem(tuple(units), tuple(values))
 
 
 def run(job: Job) -> Result:

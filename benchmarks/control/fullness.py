@@ -32,17 +32,17 @@ from benchmarks.creep.scale import RIDES
 from benchmarks.main_job.workloads import with_reprogramming
 from tasuki.client.files import read_deployment
 from tasuki.control.compiling.builds import compile_version
-from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.control.persistence import ledger
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.rollout import (
-    Caller,
     Compiled,
     CompileJob,
     Policy,
     Receipt,
     Reconciler,
+    Requester,
     State,
     Submission,
     maintenance_progress,
@@ -73,7 +73,7 @@ class FullFabric(Cluster):
     def __init__(self, folder: Path, policy: Policy, reprogram_ms: int, *, is_verbose: bool = False) -> None:
         self._folder, self._is_verbose, self.outage_s = folder, is_verbose, reprogram_ms / 1000
         self._files: dict[str, str] = {}
-        self._requests: dict[str, Request] = {}
+        self._requests: dict[str, ParsedRequest] = {}
         self._blobs: dict[str, bytes] = {}
         self._impossible = json.loads((folder / "expect.json").read_bytes())["refused_edits"]
         self._above_witness_bytes = [0]
@@ -171,7 +171,7 @@ class FullFabric(Cluster):
             request, ticket = read_request(name, body), next(self._serials)
             self._requests[request.digest], self._files[request.digest] = request, str(file)
             submission = Submission(
-                name, request.service, request.digest, Caller(""), name, arrived_s=due_s, accepts_loss=True
+                name, request.service, request.digest, Requester(""), name, arrived_s=due_s, accepts_loss=True
             )
             asked = reconciler.Asked(ticket, reconciler.Submit(submission))
             self.later(due_s - self.now_s, partial(self._post, asked))

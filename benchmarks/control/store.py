@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from tasuki.cluster import RunningCluster
-from tasuki.store import Term, campaign, current_leader, open_store
+from tasuki.store import LeaderTerm, campaign, current_leader, open_store
 from tasuki.store.backends.etcd_rpc import messages
 from tests.cluster.store_members import MEMBERS, connect, members_file, once_available, running_members
 
@@ -50,7 +50,7 @@ async def timed(work: Awaitable[Any]) -> float:
     return time.monotonic() - start
 
 
-async def fill(term: Term) -> float:
+async def fill(term: LeaderTerm) -> float:
     return await timed(term.commit({f"key{n}": value(VALUE_BYTES) for n in range(KEYS)}))
 
 
@@ -143,7 +143,7 @@ async def return_untouched(cluster: RunningCluster, member: str) -> None:
     cluster.start(member)
 
 
-async def measure_stalls(cluster: RunningCluster, term: Term) -> None:
+async def measure_stalls(cluster: RunningCluster, term: LeaderTerm) -> None:
     for number in (signal.SIGKILL, signal.SIGSTOP):
         waits = []
         for _ in range(REPEATS):

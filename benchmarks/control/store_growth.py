@@ -22,10 +22,10 @@ from tasuki.control.persistence.blobs import Blobs
 from tasuki.digests import digest
 from tasuki.rollout import Build, Release, State, Version, version_key
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
-from tasuki.store import Store, Term
-from tasuki.store.backends.interface import KeyRange, Write
+from tasuki.store import LeaderTerm, Store
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 from tasuki.store.backends.urls import open_store
-from tasuki.store.blobs import Blobs as StoredBlobs
+from tasuki.store.blobs import StoredBlobs
 from tasuki.store.fence import HEAD_KEY, Fence, Head
 from tasuki.store.ledger import Ledger
 from tasuki.store.term import COMPACT_PERIOD_S
@@ -52,11 +52,11 @@ class Soak:
         self.state, self.numbers = State(), dict.fromkeys(requests, 0)
 
     async def begin_term(self, epoch: int) -> None:
-        """As `Term.begin`, but with no timers."""
+        """As `LeaderTerm.begin`, but with no timers."""
         head = Head(epoch, "bench", "", "")
-        await self.store.swap(HEAD_KEY, await self.store.get(HEAD_KEY), head.encode(), Write())
+        await self.store.swap(HEAD_KEY, await self.store.get(HEAD_KEY), head.encode(), StoreWrite())
         fence = Fence(self.store, head, give_up_s=60)
-        self.term = Term(self.store, fence)
+        self.term = LeaderTerm(self.store, fence)
         self.term._ledger, self.term._blobs = await Ledger.read(fence), await StoredBlobs.read(fence)
         self.blobs = Blobs(self.term)
 

@@ -14,14 +14,14 @@ from pathlib import Path
 
 import uvloop
 
-from tasuki.store import Term, campaign, open_store
+from tasuki.store import LeaderTerm, campaign, open_store
 from tests.cluster.store_members import members_file, running_members
 
 SLICE_S = 0.025
 SEGMENTS, CHANGED_SEGMENTS = 12, 2
 
 
-def calls_on(term: Term) -> dict[str, Callable[[], Awaitable[object]]]:
+def calls_on(term: LeaderTerm) -> dict[str, Callable[[], Awaitable[object]]]:
     blobs = [random.randbytes(5000) * 10 for _ in range(2 * SEGMENTS)]
 
     def put_an_edit() -> Awaitable[object]:

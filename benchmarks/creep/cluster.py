@@ -23,7 +23,6 @@ from tasuki.place import Network, Placement
 from tasuki.rollout import (
     DEFAULT_POLICY,
     Build,
-    Caller,
     Compiled,
     CompileJob,
     Draft,
@@ -32,6 +31,7 @@ from tasuki.rollout import (
     Policy,
     Receipt,
     Reconciler,
+    Requester,
     RouteBatch,
     Situation,
     State,
@@ -90,7 +90,9 @@ class Cluster:
         """Submit a version, and return the ticket of its answer."""
         name, ticket = build.chain.name, next(self._serials)
         self._submitted[ticket] = build
-        submission = Submission(name, build.chain.service, "", Caller("tenant"), name, arrived_s=self.now_s)
+        submission = Submission(
+            name, build.chain.service, "", Requester("tenant"), name, arrived_s=self.now_s
+        )
         self._post(reconciler.Asked(ticket, reconciler.Submit(submission)))
         return ticket
 
@@ -106,7 +108,7 @@ class Cluster:
         )
 
     def change(self, decide: Callable[[Situation], State | Refusal]) -> object:
-        self._post(reconciler.Asked(ticket := next(self._serials), reconciler.Change(decide)))
+        self._post(reconciler.Asked(ticket := next(self._serials), reconciler.ChangeIntent(decide)))
         return self._answer(ticket)
 
     def _answer(self, ticket: int) -> object:

@@ -6,9 +6,9 @@ from dataclasses import dataclass, replace
 from itertools import cycle, islice
 
 from tasuki.control.compiling.builds import compile_version
-from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.emulator.engine import Segment
-from tasuki.emulator.traffic import Version
+from tasuki.emulator.traffic import TrafficVersion
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, first_limits
 from tasuki.rollout import DEFAULT_POLICY, Build, Compiled, CompileJob
@@ -25,7 +25,7 @@ class Turn:
 
 
 def history(
-    versions: Sequence[Version], *, fabric: Fabric, edits: int, improve_every: int, improve_s: float
+    versions: Sequence[TrafficVersion], *, fabric: Fabric, edits: int, improve_every: int, improve_s: float
 ) -> list[Turn]:
     """Goes back and forth through the versions that fit, so the program is no larger in the end."""
     fitting = list(_from_scratch(versions, fabric))
@@ -54,8 +54,8 @@ def history(
 
 
 def _from_scratch(
-    versions: Sequence[Version], fabric: Fabric
-) -> Iterator[tuple[CompileJob, Request, Compiled]]:
+    versions: Sequence[TrafficVersion], fabric: Fabric
+) -> Iterator[tuple[CompileJob, ParsedRequest, Compiled]]:
     network, last_program, last = Network(fabric), None, None
     for version in versions:
         request = read_request(version.name, version.request())
@@ -69,7 +69,7 @@ def _from_scratch(
             yield job, request, compiled
 
 
-def _compile(job: CompileJob, request: Request, last: Compiled | None) -> Compiled | Refusal:
+def _compile(job: CompileJob, request: ParsedRequest, last: Compiled | None) -> Compiled | Refusal:
     if last:
         job = replace(job, earlier=(last.build,))
     return compile_version(job, request, last.blobs if last else {}, Segment)

@@ -10,7 +10,7 @@ from functools import partial
 from multiprocessing import get_context
 from multiprocessing.reduction import ForkingPickler
 
-from tasuki.control.pool.mirrors import Changes, Mirror, Sent, Update
+from tasuki.control.pool.mirrors import Changes, Mirror, MirrorUpdate, Sent
 from tasuki.fabric import Fabric
 from tasuki.place import Network
 from tasuki.rollout import RouteBatch, RouteJob, Situation, SituationJob
@@ -56,7 +56,7 @@ def _timed(request: bytes) -> tuple[bytes, float]:
     return reply, time.thread_time() - began_s
 
 
-def _work_on(update: Update, work: Callable[[Situation], object], mirror: Mirror, _: Network) -> object:
+def _work_on(update: MirrorUpdate, work: Callable[[Situation], object], mirror: Mirror, _: Network) -> object:
     return work(mirror.after(update))
 
 

@@ -18,7 +18,7 @@ import msgspec
 
 from tasuki.api import RefusedError
 from tasuki.cluster.exercise import Exercise
-from tasuki.emulator.traffic import Traffic, Version
+from tasuki.emulator.traffic import Traffic, TrafficVersion
 
 KINDS = ("tables", "entries", "refusals")
 _PREPARING_S = 2.0
@@ -46,7 +46,7 @@ class Edit:
 
 
 class _Read(NamedTuple):
-    version: Version
+    version: TrafficVersion
     body: bytes
     program: bytes
     """Its digest."""
@@ -69,7 +69,7 @@ class Editor:
 
     def submit_burst(self, most: int) -> list[Edit]:
         """Submit the next edit of `most` deployments at once."""
-        next_of_each: dict[str, Version] = {}
+        next_of_each: dict[str, TrafficVersion] = {}
         for edit in self._acceptable():
             next_of_each.setdefault(edit.name, edit)
         return self._submit(list(next_of_each.values())[:most], 0)
@@ -97,10 +97,10 @@ class Editor:
         self.edits += edits
         return edits
 
-    def _acceptable(self) -> list[Version]:
+    def _acceptable(self) -> list[TrafficVersion]:
         return [edit for edit in self._unsent if edit.path.stem not in self._exercise.refused_edits]
 
-    def _submit(self, versions: Sequence[Version], gap_s: float) -> list[Edit]:
+    def _submit(self, versions: Sequence[TrafficVersion], gap_s: float) -> list[Edit]:
         sent = {version.path for version in versions}
         self._unsent = [version for version in self._unsent if version.path not in sent]
         all_read = read_all(versions)
@@ -145,7 +145,7 @@ class Editor:
         return Edit(file, name, kind, answered_s, wait_s, *costs)
 
 
-def read_all(versions: Sequence[Version]) -> list[_Read]:
+def read_all(versions: Sequence[TrafficVersion]) -> list[_Read]:
     """Read files before any is due. Each tenant has a machine for that, and here one process plays all."""
     workers = min(_MOST_READERS, len(os.sched_getaffinity(0)))
     if len(versions) <= _MOST_READERS:
@@ -154,7 +154,7 @@ def read_all(versions: Sequence[Version]) -> list[_Read]:
         return list(pool.map(_read, versions))
 
 
-def _read(version: Version) -> _Read:
+def _read(version: TrafficVersion) -> _Read:
     body = version.request()
     program = msgspec.json.decode(body, type=dict[str, msgspec.Raw])["program"]
     return _Read(version, body, hashlib.sha256(program).digest())

@@ -14,7 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster
-from tasuki.emulator.traffic import Version
+from tasuki.emulator.traffic import TrafficVersion
 
 Costs = Mapping[str, Mapping[str, float]]
 """By measure and by label: `processor_s` by role, and the leader's counters of `_COUNTERS`."""
@@ -71,7 +71,7 @@ def processor_s_by_role(cluster: RunningCluster) -> dict[str, float]:
     return used_s
 
 
-def mean_hops(client: Client, versions: Mapping[str, Version]) -> float:
+def mean_hops(client: Client, versions: Mapping[str, TrafficVersion]) -> float:
     """Return the switches that a packet visits, on average over all traffic."""
     hops, weights = [], []
     for name, version in versions.items():
@@ -86,7 +86,9 @@ def bytes_now(client: Client) -> dict[str, int]:
     return {deployment.name: deployment.metadata_bytes for deployment in client.deployments()}
 
 
-def bytes_from_scratch(fabric_file: Path, versions: Mapping[str, Version], folder: Path) -> dict[str, int]:
+def bytes_from_scratch(
+    fabric_file: Path, versions: Mapping[str, TrafficVersion], folder: Path
+) -> dict[str, int]:
     """Return what `tasuki place` makes of these versions on the empty fabric."""
     (folder / "deployments").mkdir(parents=True)
     (folder / "fabric.json").write_bytes(fabric_file.read_bytes())

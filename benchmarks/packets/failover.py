@@ -23,7 +23,7 @@ from typing import NamedTuple
 from benchmarks.packets.line_rate import busy_switches, describe
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
-from tasuki.emulator.traffic import Report, Traffic
+from tasuki.emulator.traffic import Traffic, TrafficReport
 
 WARM_UP_S, WATCH_S, RECOVERY_S = 5, 1, 1
 AROUND_S = 0.025
@@ -45,7 +45,7 @@ def time_packets(traffic: Traffic, victim: int | None = None) -> Delays:
         os.kill(victim, signal.SIGKILL)
     is_late = time.time() > instant + AROUND_S / 2  # Then only the second figure is sure to cover the kill.
     time.sleep(WATCH_S)
-    after = Report(latency=Counter(traffic.report().latency) - Counter(before.latency))
+    after = TrafficReport(latency=Counter(traffic.report().latency) - Counter(before.latency))
     time.sleep(RECOVERY_S if victim else 0)
     return Delays(after.latency_ms(1) if is_late else traffic.read_stopwatch() * 1000, after.latency_ms(1))
 

@@ -13,9 +13,19 @@ from random import Random
 
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Runner, Segment
-from tasuki.entries import Catalog, Contents, Rejection, Schema, TableEntry, Transaction, Update, Verb, View
+from tasuki.entries import (
+    Catalog,
+    Contents,
+    ContentsView,
+    Rejection,
+    Schema,
+    TableEntry,
+    Transaction,
+    Update,
+    Verb,
+)
 from tasuki.forwarding.feeds import Feed, take_feed
-from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.forwarding.packets import GroupExit, Rule, record
 from tasuki.writes.log import record_of
 from tests.support.machine_code import machine_code_of
 from tests.support.programs.full_tables import KINDS, full_table
@@ -28,7 +38,9 @@ ROWS_INTERPRETED = 1_000_000
 def load_bank(segment: Segment, entries: p4.Entries) -> tuple[Runner, float]:
     """Returns a runner and the seconds that it took, from rows in the form in which a switch gets them."""
     schema = Schema.of(segment.program)
-    held = View(schema, Contents(Catalog.of(segment.program, schema, entries).base)).entries(schema.tables)
+    held = ContentsView(schema, Contents(Catalog.of(segment.program, schema, entries).base)).entries(
+        schema.tables
+    )
     started = time.process_time()
     return segment.bind(segment.load_bank(held)), time.process_time() - started
 
@@ -51,7 +63,7 @@ def write_rows(segment: Segment, entries: p4.Entries) -> tuple[Runner, float]:
 
 def time_ns(runner: Runner, frames: list[bytes]) -> float:
     loop = NativeLoop(48)
-    loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, runner))
+    loop.set_rule(0, Rule(frozenset({0}), {0: GroupExit(1, 0)}, runner))
     records = [record(0, frame) for frame in frames]
     batches = [b"".join(records[at : at + BATCH_PACKETS]) for at in range(0, len(records), BATCH_PACKETS)]
     started, packets = time.process_time(), 0

@@ -26,7 +26,7 @@ from benchmarks.packets import breakdown
 from tasuki import api
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Account, EditOutcome, Exercise
-from tasuki.emulator.traffic import Traffic, Version, enlarge_workload, processes_for
+from tasuki.emulator.traffic import Traffic, TrafficVersion, enlarge_workload, processes_for
 from tasuki.emulator.traffic.flows import make_flows
 
 PROGRESS_S = 5
@@ -130,7 +130,7 @@ def watch(exercise: Exercise, traffic: Traffic, meter: Meter, seconds: float, lo
 
 
 def edit_on_time(
-    exercise: Exercise, traffic: Traffic, timed: list[tuple[float, Version]]
+    exercise: Exercise, traffic: Traffic, timed: list[tuple[float, TrafficVersion]]
 ) -> list[EditOutcome]:
     """One deployment's edits. Other deployments' do not wait for them."""
     outcomes = []

@@ -23,7 +23,7 @@ import msgspec
 from benchmarks.packets.line_rate import PROGRESS_S, Meter, describe, describe_edits, drain
 from tasuki.cluster import RunningCluster
 from tasuki.cluster.exercise import Account, EditOutcome, Exercise
-from tasuki.emulator.traffic import Report, Traffic, Version
+from tasuki.emulator.traffic import Traffic, TrafficReport, TrafficVersion
 from tasuki.errors import TasukiError
 
 FIRST_PORT = 15_000
@@ -119,7 +119,7 @@ def send(options: argparse.Namespace, exercise: Exercise) -> None:
             options.out.write_bytes(msgspec.json.encode(steps))
 
 
-def edit_on_time(exercise: Exercise, timed: list[tuple[float, Version]]) -> list[EditOutcome]:
+def edit_on_time(exercise: Exercise, timed: list[tuple[float, TrafficVersion]]) -> list[EditOutcome]:
     """Makes one deployment's edits at their Unix times. Each is timed until it is live where it can be."""
     outcomes = []
     for due, version in timed:
@@ -173,11 +173,11 @@ def describe_survivors(steps: tuple[Step, ...], account: Account) -> str:
 
 
 def add(files: list[Path]) -> None:
-    earlier = Report()
+    earlier = TrafficReport()
     for steps in zip(
         *(msgspec.json.decode(file.read_bytes(), type=list[Step]) for file in files), strict=False
     ):
-        report = sum((step.account.report for step in steps), Report())
+        report = sum((step.account.report for step in steps), TrafficReport())
         drops = max(
             (step.account.drops for step in steps), key=lambda d: sum(sum(c.values()) for c in d.values())
         )

@@ -30,7 +30,7 @@ from tasuki.emulator.engine import connected_socket, listening_socket, receive_d
 from tasuki.emulator.node import Node
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.fabric import Fabric, Port
-from tasuki.forwarding import Deliver, Entry, Forward, Hop, Ingress, NodeRoutes
+from tasuki.forwarding import Deliver, Forward, Ingress, NextHop, NodeRoutes, RouteEntry
 from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
 from tasuki.logs import configure_logging
 from tasuki.wire.directory import Address, Directory, NodeAddresses
@@ -57,12 +57,12 @@ def random_walk(fabric: Fabric, rng: random.Random) -> list[str]:
 
 
 def routes_along(walk: list[str], number: int) -> dict[str, NodeRoutes]:
-    hops = [Hop(node, walk[:i].count(node)) for i, node in enumerate(walk)]
+    hops = [NextHop(node, walk[:i].count(node)) for i, node in enumerate(walk)]
     entries = defaultdict(list)
     for i, node in enumerate(walk):
         action = Ingress(1, (1.0,)) if i == 0 else Deliver(2) if i == len(walk) - 1 else Forward()
         groups = {} if isinstance(action, Deliver) else {0: (hops[i + 1],)}
-        entries[node].append(Entry(action, groups, tuple(walk[i - 1 : i] if i else ())))
+        entries[node].append(RouteEntry(action, groups, tuple(walk[i - 1 : i] if i else ())))
     ports = (Port(1, walk[0], number), Port(2, walk[-1], 1 << 20, f"{HOST}:{SINK_PORT + number % HOSTS}"))
     tags = dict.fromkeys(walk, HOPS * number)
     return {n: NodeRoutes(str(number), number, tuple(e), tags, {}, ports, 1500) for n, e in entries.items()}

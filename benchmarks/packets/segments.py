@@ -20,10 +20,10 @@ from random import Random
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.emulator.engine._native import limit_vectors
-from tasuki.emulator.traffic import Version, enlarge_workload, read_versions
+from tasuki.emulator.traffic import TrafficVersion, enlarge_workload, read_versions
 from tasuki.emulator.traffic.flows import Flow, make_flows
 from tasuki.fabric import load_fabric
-from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.forwarding.packets import GroupExit, Rule, record
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
 from tests.support.machine_code import machine_code_of
@@ -48,7 +48,7 @@ def draw_packets(flows: list[Flow]) -> list[Packet]:
     return [(flow.port.port, flow.frame) for flow in drawn]
 
 
-def hops_of(version: Version, packets: list[Packet]) -> list[Hop]:
+def hops_of(version: TrafficVersion, packets: list[Packet]) -> list[Hop]:
     program, entries = version.load()
     chain = split(program, Limits(RMT, BUDGET_BYTES), time_limit_s=0.5, clock=time.monotonic)
     if not isinstance(chain, Split):
@@ -59,7 +59,7 @@ def hops_of(version: Version, packets: list[Packet]) -> list[Hop]:
         runner = segment.bind(segment.load_bank(p4.load_entries(document, segment.program)))
         records = [record(port, frame) for port, frame in packets]
         results = [runner.process(port, frame) for port, frame in packets]
-        exits = {result.port: Exit(1, 0) for result in results if result.port is not None}
+        exits = {result.port: GroupExit(1, 0) for result in results if result.port is not None}
         for port in {port for port, _ in packets}:
             loop.set_rule(port, Rule(frozenset({0}), exits, runner, port))
         hops.append(Hop(segment, loop, records))

@@ -23,7 +23,7 @@ POLL_S = 0.02
 class Stages:
     def __init__(self, state: Path, recorder: Recorder) -> None:
         self._state, self._recorder = StateFolder(state), recorder
-        self._stored = ledger.Replay()
+        self._stored = ledger.ReplayedLedger()
         self.generations: list[Note] = []
         """The generations that are not closed, the oldest first."""
         self.changed = threading.Condition()
@@ -53,7 +53,7 @@ class Stages:
     def _apply(self, changes: ledger.Changes, is_whole: bool) -> None:
         changes = {key: value for key, value in changes.items() if key.startswith("generations/")}
         if is_whole:
-            self._stored = ledger.Replay()
+            self._stored = ledger.ReplayedLedger()
         if not changes:
             return
         self._stored.apply(changes)

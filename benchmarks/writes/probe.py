@@ -47,8 +47,8 @@ def program(depth: int, large_size: int) -> dict:
     for name, fields in widths.items():
         headers[name] = p4.Header(name, {n: FieldType(bits) for n, bits in fields.items()}, name != "h")
     parser = p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("h"),))})
-    ingress = p4.Pipeline("step0", {table.name: table for table in tables})
-    return json.loads(p4.dump_program(p4.Program(headers, parser, ingress, p4.Pipeline(), ("h",))))
+    ingress = p4.ControlFlow("step0", {table.name: table for table in tables})
+    return json.loads(p4.dump_program(p4.Program(headers, parser, ingress, p4.ControlFlow(), ("h",))))
 
 
 def _row(table: str, match: dict[str, int], to: int) -> api.Row:

@@ -16,12 +16,12 @@ _LARGEST_EXACT_FLOAT = 1 << 53
 _MOST_BYTES_DECODED = 2 << 20
 
 
-class _Entries(msgspec.Struct):
+class _TableEntries(msgspec.Struct):
     table_entries: msgspec.Raw = msgspec.Raw()
 
 
 class _Deployment(msgspec.Struct):
-    entries: _Entries = msgspec.field(default_factory=_Entries)
+    entries: _TableEntries = msgspec.field(default_factory=_TableEntries)
 
 
 def rows_in(body: bytes) -> memoryview:

@@ -24,7 +24,7 @@ class _Kept(NamedTuple):
     size_bytes: int
 
 
-class _Memo:
+class _ResultCache:
     def __init__(self) -> None:
         self.this_job: dict[str, dict[Hashable, _Kept]] = {}
         self._by_step: dict[str, deque[dict[Hashable, _Kept]]] = {}
@@ -49,7 +49,7 @@ class _Memo:
         self.recalled_bytes = _LEAST_BYTES + sum(each.size_bytes for each in kept)
 
 
-_in_use: ContextVar[_Memo | None] = ContextVar("memo", default=None)
+_in_use: ContextVar[_ResultCache | None] = ContextVar("memo", default=None)
 
 
 def recall(
@@ -106,7 +106,7 @@ class Memos:
 
     def __init__(self, most_bytes: int) -> None:
         self._most_bytes = most_bytes
-        self._by_owner: dict[Hashable, _Memo] = {}
+        self._by_owner: dict[Hashable, _ResultCache] = {}
 
     @property
     def size_bytes(self) -> int:
@@ -115,7 +115,7 @@ class Memos:
     @contextmanager
     def of(self, owner: Hashable) -> Iterator[None]:
         """Run one job with a deployment's memo. A memo that takes over a quarter of the room is not kept."""
-        memo = self._by_owner.pop(owner, None) or _Memo()
+        memo = self._by_owner.pop(owner, None) or _ResultCache()
         token = _in_use.set(memo)
         try:
             yield

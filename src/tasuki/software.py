@@ -24,7 +24,7 @@ INCOMPATIBLE_EXIT_CODE = 78
 
 
 @dataclass(frozen=True, slots=True)
-class Software:
+class SoftwareVersion:
     """One version of Tasuki. It speaks every protocol since its oldest, and reads no later schema."""
 
     version: str
@@ -32,7 +32,7 @@ class Software:
     oldest_protocol: int
     store_schema: int
 
-    def require_fit(self, peers: Mapping[str, "Software"], *, store_schema: int = 0) -> None:
+    def require_fit(self, peers: Mapping[str, "SoftwareVersion"], *, store_schema: int = 0) -> None:
         """Raise unless it can work with each of its peers, which are named by where they run, and a store."""
         for where, peer in peers.items():
             if self.oldest_protocol > peer.protocol or peer.oldest_protocol > self.protocol:
@@ -49,4 +49,4 @@ class Software:
             )
 
 
-THIS_SOFTWARE = Software(__version__, PROTOCOL, OLDEST_PROTOCOL, SCHEMA)
+THIS_SOFTWARE = SoftwareVersion(__version__, PROTOCOL, OLDEST_PROTOCOL, SCHEMA)

@@ -13,16 +13,16 @@ from typer.testing import CliRunner
 from tasuki.cli.root import app
 from tasuki.control import views
 from tasuki.control.views.timeline import REPEATS_WITHIN_S
-from tasuki.rollout import Event, State
+from tasuki.rollout import State, TimelineEvent
 
 NIGHT = (
-    Event(10, "live", "Version 1 is live.", "app@1", 1),
-    Event(20, "failed", "Down: switch a.", switches=("a",)),
-    Event(21, "stranded", "No path.", "app@1", 1),
-    Event(22, "stranded", "No path.", "other@2", 1),
-    Event(23, "failed", "Down: switch b.", switches=("b",)),
-    Event(24, "stranded", "No path.", "app@1", 1),
-    Event(30, "recovered", "No longer down: switch a, b.", switches=("a", "b")),
+    TimelineEvent(10, "live", "Version 1 is live.", "app@1", 1),
+    TimelineEvent(20, "failed", "Down: switch a.", switches=("a",)),
+    TimelineEvent(21, "stranded", "No path.", "app@1", 1),
+    TimelineEvent(22, "stranded", "No path.", "other@2", 1),
+    TimelineEvent(23, "failed", "Down: switch b.", switches=("b",)),
+    TimelineEvent(24, "stranded", "No path.", "app@1", 1),
+    TimelineEvent(30, "recovered", "No longer down: switch a, b.", switches=("a", "b")),
 )
 
 
@@ -56,7 +56,7 @@ def test_only_events_that_say_the_same_of_the_same_deployment_are_folded():
 def test_a_maintenance_folds_into_a_line_for_each_kind_of_step():
     names = [f"s{number}" for number in range(600)]
     steps = [
-        Event(at_s * 10, kind, f"{name} is {kind}.", switches=(name,))
+        TimelineEvent(at_s * 10, kind, f"{name} is {kind}.", switches=(name,))
         for at_s, name in enumerate(names)
         for kind in ("drained", "reprogrammed")
     ]
@@ -65,16 +65,16 @@ def test_a_maintenance_folds_into_a_line_for_each_kind_of_step():
 
 
 def test_repeats_after_a_quiet_time_and_the_audit_trail_stay_apart():
-    outages = [Event(at_s, "failed", "Down: switch a.") for at_s in (0, 1, 2 + REPEATS_WITHIN_S)]
+    outages = [TimelineEvent(at_s, "failed", "Down: switch a.") for at_s in (0, 1, 2 + REPEATS_WITHIN_S)]
     assert [each.count for each in shown(outages, folded=True)] == [2, 1]
-    assert len(shown([Event(0, "paused", "It is paused.", author="acme")] * 2, folded=True)) == 2
+    assert len(shown([TimelineEvent(0, "paused", "It is paused.", author="acme")] * 2, folded=True)) == 2
 
 
 def test_the_manual_gives_each_kind_its_severity():
     page = (Path(__file__).parents[2] / "docs/reference/api.md").read_text()
     for severity in ("error", "warning"):
         [row] = re.findall(rf"^\| `{severity}` \|(.*)", page, re.MULTILINE)
-        listed = shown(Event(0, kind, "") for kind in re.findall(r"`(\w+)`", row))
+        listed = shown(TimelineEvent(0, kind, "") for kind in re.findall(r"`(\w+)`", row))
         assert {each.severity for each in listed} == {severity}
 
 

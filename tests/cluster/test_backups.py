@@ -27,7 +27,14 @@ from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.place import Network
 from tasuki.rollout import Observed, Situation, State
 from tasuki.rollout.hardware import changes
-from tasuki.rollout.model.records import FabricChange, Home, Machine, Step, Topology, pack
+from tasuki.rollout.model.records import (
+    ChangeStep,
+    FabricChangeRecord,
+    HomeRecord,
+    MachineRecord,
+    Topology,
+    pack,
+)
 from tasuki.software import THIS_SOFTWARE
 from tasuki.store import Backup, read_backup
 from tasuki.workload import clos
@@ -329,7 +336,9 @@ def test_a_restore_is_refused_if_a_change_under_way_retires_a_rack_that_it_needs
     assert store(rig, "backup", tmp_path / "file").returncode == 0
     copy, replaced = read_backup(tmp_path / "file"), State()
     wanted = replace(FABRIC, endpoints={name: FABRIC.endpoints[name] for name in RACKS[1:]})
-    replaced.set_topology(Topology(pack(FABRIC), change=FabricChange(pack(wanted), Step.MOVING, "", "")))
+    replaced.set_topology(
+        Topology(pack(FABRIC), change=FabricChangeRecord(pack(wanted), ChangeStep.MOVING, "", ""))
+    )
     with pytest.raises(api.RefusedError, match=RACKS[0]):
         recovery.ledger_after_restore(copy, FABRIC, ledger.changes(State(), replaced))
 
@@ -387,10 +396,10 @@ def test_a_change_of_model_still_waits_for_its_machines_after_a_restore():
     switches = {
         name: replace(each, model=replace(each.model, stages=9)) for name, each in FABRIC.switches.items()
     }
-    change = FabricChange(pack(replace(FABRIC, switches=switches)), Step.RESTARTING, "", "")
+    change = FabricChangeRecord(pack(replace(FABRIC, switches=switches)), ChangeStep.RESTARTING, "", "")
     replaced = State()
     replaced.set_topology(Topology(pack(FABRIC), change=change))
-    replaced.machines["local"] = Machine(THIS_SOFTWARE, outdated=dict.fromkeys(switches, "boot"))
+    replaced.machines["local"] = MachineRecord(THIS_SOFTWARE, outdated=dict.fromkeys(switches, "boot"))
     copy = Backup(1, schema.migration({}), [])
     state = ledger.load_state(recovery.ledger_after_restore(copy, FABRIC, ledger.changes(State(), replaced)))
     wait = changes.waiting_for(Situation(Network(state.topology.planned({})), state, Observed(), 0.0))
@@ -398,9 +407,9 @@ def test_a_change_of_model_still_waits_for_its_machines_after_a_restore():
 
 
 def test_a_store_that_moves_to_another_cluster_file_leaves_its_homes_and_machines_behind():
-    replaced, homes = State(), {"s": Home("new", 1, {})}
-    replaced.set_topology(Topology(pack(FABRIC), homes={"s": Home("old", 9, {})}))
-    replaced.machines["old"] = Machine(THIS_SOFTWARE)
+    replaced, homes = State(), {"s": HomeRecord("new", 1, {})}
+    replaced.set_topology(Topology(pack(FABRIC), homes={"s": HomeRecord("old", 9, {})}))
+    replaced.machines["old"] = MachineRecord(THIS_SOFTWARE)
     copy, values = Backup(1, schema.migration({}), []), ledger.changes(State(), replaced)
     state = ledger.load_state(recovery.ledger_after_restore(copy, FABRIC, values, homes=homes, is_moved=True))
     assert (state.topology.homes, state.machines) == (homes, {})

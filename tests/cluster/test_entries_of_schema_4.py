@@ -17,7 +17,7 @@ import msgspec
 import pytest
 
 from tasuki import p4
-from tasuki.entries import Change, Kind, Space, items
+from tasuki.entries import ItemChange, ItemKind, Space, items
 from tasuki.errors import InputError
 from tasuki.store import campaign, open_store
 from tasuki.writes import log
@@ -95,8 +95,8 @@ def test_rows_with_hidden_bits_come_to_match_and_displace_no_sound_one(folder):
         for key, port in ((0x34, 1), (0x44, 2), (0x33, 3)):
             body = items.encode_body(items.Body((), (("route", (port,)),)))
             value = items.value_of(revision << items.ORDER_BITS | port, body)
-            changes.append(Change(items.row_key([p4.Masked(key, 0xFF)], 0), value, is_new=True))
-        record = log.record_of(revision, {Space(Kind.ROW, "routes"): changes})
+            changes.append(ItemChange(items.row_key([p4.Masked(key, 0xFF)], 0), value, is_new=True))
+        record = log.record_of(revision, {Space(ItemKind.ROW, "routes"): changes})
         return {
             log.head_key(app): items.encode(head | {"revision": revision, "has_mended_keys": False}),
             log.record_key(app, 3, revision): items.encode(record),

@@ -21,7 +21,7 @@ from tasuki.cluster import running_cluster, running_machine
 from tasuki.cluster.agent import ask_leader
 from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout import drafting
-from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, Process
+from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, MachineSpec, Process
 from tasuki.cluster.layout.ports import LOOPBACK
 from tasuki.cluster.service import http_client
 from tasuki.cluster.state import Role, StateFolder
@@ -69,7 +69,7 @@ def impostor():
 
 async def test_a_supervisor_sends_a_stranger_nothing(tmp_path):
     with impostor() as (port, heard):
-        blank = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, "sqlite")
+        blank = drafting.blank({LOCAL_MACHINE: MachineSpec(LOOPBACK)}, "sqlite")
         blank.processes["o"] = Process(Role.ORCHESTRATOR, 0, LOCAL_MACHINE, {"api": port})
         async with http_client(blank, StateFolder(tmp_path)) as client:
             while not waiting_at(port):  # On a starved machine, an attempt may end before it connects.

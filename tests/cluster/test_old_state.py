@@ -16,8 +16,8 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.control.persistence import schema
 from tasuki.errors import ConflictError
-from tasuki.forwarding import Deliver, Entry, Forward, Run
-from tasuki.rollout.model.generation_records import Wait
+from tasuki.forwarding import Deliver, Forward, RouteEntry, Run
+from tasuki.rollout.model.generation_records import BufferingGroup
 from tests.support.cluster import FABRIC, Rig, body, entries
 from tests.support.programs import samples
 from tests.support.waiting import eventually
@@ -88,6 +88,6 @@ def test_routes_that_were_stored_with_ranks_open_without_them():
     new = msgspec.msgpack.decode(stored["generations/9"])
     actions = [Run(1), Run(1, is_resumed=True), Deliver(2), Forward()]
     opened = new["routing"]["entries"]["s"]
-    assert msgspec.convert(opened, list[Entry]) == [Entry(each, {}, ()) for each in actions]
+    assert msgspec.convert(opened, list[RouteEntry]) == [RouteEntry(each, {}, ()) for each in actions]
     assert {len(entry) for entry in opened} == {4}
-    assert msgspec.convert(new["waits"], list[Wait]) == [Wait("s", 0, 0, Run(1))]
+    assert msgspec.convert(new["waits"], list[BufferingGroup]) == [BufferingGroup("s", 0, 0, Run(1))]

@@ -10,16 +10,16 @@ import pytest
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
-from tasuki.cluster.etcd import Member, find_etcd
+from tasuki.cluster.etcd import EtcdMember, find_etcd
 from tasuki.cluster.layout import drafting
-from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine
+from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, MachineSpec
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.cluster.state import StateFolder
 from tasuki.cluster.store_access import reach_store
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.store import open_store
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
-from tasuki.store.backends.interface import Write
+from tasuki.store.backends.interface import StoreWrite
 from tasuki.workload import clos
 from tests.cluster.store_members import MEMBERS, once_available, read_from
 
@@ -81,18 +81,18 @@ def test_old_and_new_etcd_are_both_told_that_a_peer_may_call_from_any_address(tm
 async def write_plain_folder(state):
     """Leaves a folder as Tasuki did before it used TLS on one machine, with one key saved."""
     with closing(PortClaims()) as ports, ExitStack() as running:
-        blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, "etcd")
+        blueprint = drafting.blank({LOCAL_MACHINE: MachineSpec(LOOPBACK)}, "etcd")
         blueprint = drafting.with_control(blueprint, FABRIC, [LOCAL_MACHINE], ports.take, orchestrators=1)
         blueprint = drafting.with_nodes(blueprint, FABRIC, [LOCAL_MACHINE], ports.take)
         blueprint.write(state.blueprint_file)
         for name in MEMBERS:
-            member = Member(name, blueprint, state)
+            member = EtcdMember(name, blueprint, state)
             settings = json.dumps(member.settings(founding=True)).replace("https://", "http://")
             (state.path / f"{name}.json").write_text(settings)
             etcd = running.enter_context(subprocess.Popen(member.command, stderr=subprocess.DEVNULL))  # noqa: ASYNC220
             running.callback(etcd.kill)
         async with open_store(blueprint.store_url(state)) as store:
-            await once_available(lambda: store.swap("~", None, b"saved", Write()))
+            await once_available(lambda: store.swap("~", None, b"saved", StoreWrite()))
     return blueprint
 
 

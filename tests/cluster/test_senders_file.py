@@ -5,11 +5,11 @@ from dataclasses import replace
 import msgspec
 
 from tasuki.cluster.layout import drafting
-from tasuki.cluster.layout.blueprint import Machine
+from tasuki.cluster.layout.blueprint import MachineSpec
 from tasuki.cluster.state import StateFolder
 from tasuki.wire.directory import DefaultSenders
 
-ALONE = drafting.blank({"a": Machine("198.18.0.1")}, "etcd")
+ALONE = drafting.blank({"a": MachineSpec("198.18.0.1")}, "etcd")
 
 
 def senders_of(blueprint, folder):
@@ -23,7 +23,7 @@ def senders_of(blueprint, folder):
 
 
 def test_a_machine_may_send_from_its_addition_until_its_removal(tmp_path):
-    grown = replace(ALONE, machines={**ALONE.machines, "b": Machine("198.18.0.2")})
+    grown = replace(ALONE, machines={**ALONE.machines, "b": MachineSpec("198.18.0.2")})
     assert senders_of(grown, tmp_path) - senders_of(ALONE, tmp_path) == {"198.18.0.2/32"}
 
 

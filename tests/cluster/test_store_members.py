@@ -15,7 +15,7 @@ import httpx
 import pytest
 
 from tasuki.cluster import running_machine
-from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.admission import MemberStanding, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, should_give_way
 from tasuki.cluster.etcd.damage import _fnv, database_file, is_damaged
 from tasuki.cluster.etcd.wal import LogPosition, committed_position, log_files, log_position
@@ -23,7 +23,7 @@ from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store import Timing, campaign, open_store, read_ledger, read_store
 from tasuki.store.backends.etcd_rpc import messages
-from tasuki.store.backends.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 from tests.cluster.store_members import (
     MEMBERS,
     connect,
@@ -47,7 +47,7 @@ def file(tmp_path):
 
 async def acknowledge(cluster, key):
     async with open_store(cluster.store_url()) as store:
-        assert await once_available(lambda: store.swap(key, None, b"saved", Write())) == b"saved"
+        assert await once_available(lambda: store.swap(key, None, b"saved", StoreWrite())) == b"saved"
 
 
 async def leave_a_write_on_one_good_disk(cluster, bad_disk, *, then_acknowledge=None):
@@ -325,7 +325,7 @@ async def test_damage_is_found_in_the_files_and_a_killed_members_files_show_none
             await acknowledge(cluster, "the first key")
             for batch in range(11):
                 keys = [f"key {batch} {number}" for number in range(100)]
-                swaps = [partial(store.swap, key, None, bytes(99), Write()) for key in keys]
+                swaps = [partial(store.swap, key, None, bytes(99), StoreWrite()) for key in keys]
                 await asyncio.gather(*map(once_available, swaps))
         for member in MEMBERS:
             await read_from(cluster, member, "the first key")
@@ -417,7 +417,7 @@ async def test_the_log_position_is_what_etcd_reports_and_stops_at_a_torn_entry(f
 
 def test_every_pair_that_may_run_includes_a_longest_log():
     positions = [LogPosition(), LogPosition(2, 9), LogPosition(3, 7)]
-    choices = [Standing(position, in_doubt) for position in positions for in_doubt in (False, True)]
+    choices = [MemberStanding(position, in_doubt) for position in positions for in_doubt in (False, True)]
     for chosen in itertools.product(choices, repeat=3):
         standings = dict(zip(MEMBERS, chosen, strict=True))
         running = [name for name in MEMBERS if not standings[name].in_doubt or may_vote(name, standings)]
@@ -429,7 +429,9 @@ def test_every_pair_that_may_run_includes_a_longest_log():
 
 def test_members_that_keep_crashing_let_no_pair_run_without_a_longest_log():
     positions = [LogPosition(), LogPosition(2, 8), LogPosition(2, 9), LogPosition(3, 7)]
-    choices = [Standing(position, True, is_failing) for position in positions for is_failing in (False, True)]
+    choices = [
+        MemberStanding(position, True, is_failing) for position in positions for is_failing in (False, True)
+    ]
     for chosen in itertools.product(choices, repeat=3):
         standings = dict(zip(MEMBERS, chosen, strict=True))
         running = [name for name in MEMBERS if may_vote(name, standings)]

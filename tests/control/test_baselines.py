@@ -8,9 +8,9 @@ from tasuki.rollout import Totals
 WRITES = [arrays.CounterWrite("hits", [7], (1000, 0))]
 
 
-def counts(packets: int, *, in_totals: int = 0, writes: int = 0, epoch: int = 0) -> arrays.Counts:
+def counts(packets: int, *, in_totals: int = 0, writes: int = 0, epoch: int = 0) -> arrays.ArrayCounts:
     totals = Totals(counters={"hits": {7: (in_totals, 0)}}, counter_writes=writes)
-    return arrays.Counts({"hits": {7: (packets, 0)}}, {}, (), (), (), epoch, totals=totals)
+    return arrays.ArrayCounts({"hits": {7: (packets, 0)}}, {}, (), (), (), epoch, totals=totals)
 
 
 @pytest.mark.parametrize(

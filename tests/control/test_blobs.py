@@ -9,7 +9,7 @@ from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.forwarding import LoadedSegment, Pipeline
 from tasuki.rollout import AdminState, State, Version, version_key
-from tasuki.rollout.model.state import Node, Nodes
+from tasuki.rollout.model.state import NodeRecord, Nodes
 from tasuki.store import campaign, open_store
 from tasuki.store.backends.interface import KeyRange
 
@@ -45,9 +45,9 @@ async def test_an_ordered_pipeline_keeps_its_program_until_a_sweep_after_it_is_l
     pipeline = Pipeline(1, (LoadedSegment("s", program, None),))
     for _ in range(3):
         await blobs.sweep(
-            lambda: State(nodes=Nodes(n=Node(admin_state=AdminState.REPROGRAMMING, pipeline=pipeline)))
+            lambda: State(nodes=Nodes(n=NodeRecord(admin_state=AdminState.REPROGRAMMING, pipeline=pipeline)))
         )
-    loaded = State(nodes=Nodes(n=Node(pipeline=pipeline)))
+    loaded = State(nodes=Nodes(n=NodeRecord(pipeline=pipeline)))
     await blobs.sweep(lambda: loaded)
     assert await term.get_blob(program) == b"program"
     await blobs.sweep(lambda: loaded)

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 from structlog.testing import capture_logs
 
-from tasuki.control.leading.slices import LONGEST_SLICE_S, SHORTEST_SLICE_S, Slices
+from tasuki.control.leading.slices import LONGEST_SLICE_S, SHORTEST_SLICE_S, TimeSlices
 from tasuki.control.pool.workers import Workers
 from tasuki.rollout import RouteBatch, reconciler
 from tests.control.test_leader import server  # noqa: F401
@@ -31,7 +31,7 @@ async def test_the_event_loop_turns_between_slow_decisions(server):  # noqa: F81
 
 def test_work_that_readers_have_kept_waiting_gets_a_longer_slice_but_not_an_endless_one():
     clock = SimpleNamespace(now_s=0.0)
-    slices = Slices(lambda: clock.now_s)
+    slices = TimeSlices(lambda: clock.now_s)
     is_over = slices.begin()
     clock.now_s = SHORTEST_SLICE_S
     assert is_over()

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from tasuki.control.compiling.value_sets import Declared, follow_value_sets
+from tasuki.control.compiling.value_sets import DeclaredValueSets, follow_value_sets
 
 VALUES = {"low": 1, "high": 2, "ahead": 3, "further": 4}
 
@@ -19,7 +19,7 @@ def operation(op: str, left: dict, right: int) -> dict:
     return {"type": "expression", "value": value}
 
 
-def declared(order: tuple[str, ...], first_number: int) -> Declared:
+def declared(order: tuple[str, ...], first_number: int) -> DeclaredValueSets:
     numbers, operations = itertools.count(first_number), []
 
     def copied(source: dict) -> dict:
@@ -36,7 +36,9 @@ def declared(order: tuple[str, ...], first_number: int) -> Declared:
     state = {"name": "start", "transition_key": list(map(key, order)), "parser_ops": operations}
     state["transitions"] = [{"type": "parse_vset", "value": "set"}]
     parser = {"name": "parser", "init_state": "start", "parse_states": [state]}
-    return Declared(json.dumps({"parsers": [parser], "parse_vsets": [{"name": "set"}]}).encode(), None)
+    return DeclaredValueSets(
+        json.dumps({"parsers": [parser], "parse_vsets": [{"name": "set"}]}).encode(), None
+    )
 
 
 @pytest.mark.parametrize("first_number", range(-1, 4))
@@ -47,7 +49,7 @@ def test_members_follow_slices_and_lookaheads_in_any_order(first_number):
         assert followed == {"set": [[VALUES[name] for name in order]]}
 
 
-def selecting(**keys_by_state: str) -> Declared:
+def selecting(**keys_by_state: str) -> DeclaredValueSets:
     states = [
         {
             "name": name,
@@ -57,7 +59,9 @@ def selecting(**keys_by_state: str) -> Declared:
         for name, keys in keys_by_state.items()
     ]
     parser = {"name": "parser", "init_state": "start", "parse_states": states}
-    return Declared(json.dumps({"parsers": [parser], "parse_vsets": [{"name": "set"}]}).encode(), None)
+    return DeclaredValueSets(
+        json.dumps({"parsers": [parser], "parse_vsets": [{"name": "set"}]}).encode(), None
+    )
 
 
 @pytest.mark.parametrize(

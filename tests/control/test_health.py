@@ -27,7 +27,7 @@ async def test_a_health_check_that_times_out_is_a_failure_unless_the_leader_itse
 
     monkeypatch.setattr(health, "time", SimpleNamespace(monotonic=lambda: clock_s[0]))
     monkeypatch.setattr(health, "LOOK_EVERY_S", 0)
-    watch = health.Health(None, None, SimpleNamespace(directory=SimpleNamespace(tls=None)))
+    watch = health.HealthChecks(None, None, SimpleNamespace(directory=SimpleNamespace(tls=None)))
     watch._look_at_peers, watch._look_at_the_fleet, watch._note = look, dict, note
     with pytest.raises(asyncio.CancelledError):
         await watch.run()

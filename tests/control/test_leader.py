@@ -9,7 +9,7 @@ import httpx
 import msgspec
 import pytest
 
-from tasuki.control.health import Health
+from tasuki.control.health import HealthChecks
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.leading.leader import Leader
@@ -106,7 +106,7 @@ async def test_a_change_is_answered_and_shown_only_once_the_store_has_it(server,
 async def test_a_part_that_is_down_is_shown_while_a_silent_peer_is_still_being_asked(server, monkeypatch):
     monkeypatch.setattr("tasuki.control.health.LOOK_EVERY_S", 0.01)
     silent_store = SimpleNamespace(silent_members=lambda _: asyncio.Event().wait())
-    health = Health(server.leader, silent_store, server.settings)
+    health = HealthChecks(server.leader, silent_store, server.settings)
     watching = asyncio.create_task(health.run())
     try:
         await until(lambda: "c" in health.failures)

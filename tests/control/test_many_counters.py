@@ -12,7 +12,7 @@ import pytest
 from tasuki import api
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.batches import MOST_COUNTER_CELLS
-from tasuki.control.tenants.gates import Gates
+from tasuki.control.tenants.gates import NamedLocks
 from tasuki.emulator.device import reads
 from tasuki.rollout import Totals
 from tasuki.rollout.counts.counters import CopyId, set_counters
@@ -21,7 +21,7 @@ from tests.rollout.test_custody import counting_cluster
 
 
 async def listed(cells_by_array):
-    counts = arrays.Counts(cells_by_array, {}, ("leaf",), (), ("leaf",))
+    counts = arrays.ArrayCounts(cells_by_array, {}, ("leaf",), (), ("leaf",))
     return [chunk async for chunk in arrays._as_json(counts, 3, {})]
 
 
@@ -69,7 +69,7 @@ class TracedLeader:
 
     def __init__(self, situation, meanwhile=None):
         self._situation, self._meanwhile, self.lines = situation, meanwhile, []
-        self.checkpoints = SimpleNamespace(reading=Gates())
+        self.checkpoints = SimpleNamespace(reading=NamedLocks())
 
     def situation(self):
         return self._situation
@@ -103,7 +103,7 @@ async def test_no_step_of_the_leader_goes_through_the_cells_that_are_cleared(is_
     another = partial(set_counters, deployment="a", wanted={"d": {0: (7, 7)}}, read={}, silent=())
     leader = TracedLeader(situation, another if is_overtaken else None)
 
-    counts = arrays.Counts({"c": dict.fromkeys(held, (2, 128))}, {copy: {"c": held}}, (), (), ())
+    counts = arrays.ArrayCounts({"c": dict.fromkeys(held, (2, 128))}, {copy: {"c": held}}, (), (), ())
     await arrays.write_counters(
         leader, situation.state.deployments["a"], counts, [arrays.CounterWrite("c", None)]
     )

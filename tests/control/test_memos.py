@@ -31,7 +31,7 @@ from tasuki.split import ALL_PASSES, Limits
 from tasuki.split.analysis import analyse
 from tasuki.split.naming import names_of_array_users, with_names
 from tasuki.workload import FAMILIES, RMT, clos
-from tasuki.workload.families import Tenant
+from tasuki.workload.families import FamilyTenant
 from tests.split.test_rewording import SERVICE
 from tests.support.waiting import until
 
@@ -41,7 +41,7 @@ OUT_OF_TIME_S = -1000
 
 
 def documents(family: str, count: int) -> list[dict]:
-    tenant = Tenant("tenant", SERVICE, 50, tuple(range(count)), 0)
+    tenant = FamilyTenant("tenant", SERVICE, 50, tuple(range(count)), 0)
     return [
         {
             "program": json.loads(version.files.get(".json") or p4.dump_program(version.program)),

@@ -11,8 +11,8 @@ from finsy.proto import p4r
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import batches
-from tasuki.control.p4runtime.switch import Controllers, Pipelines, Switch
-from tasuki.rollout import Caller
+from tasuki.control.p4runtime.switch import Controllers, Pipelines, TenantSwitch
+from tasuki.rollout import Requester
 from tests.control.test_submitting import app  # noqa: F401
 from tests.support.p4runtime import DELETE, INSERT, entity
 from tests.support.programs.pairs import Pairs, by_name, entry, row
@@ -35,8 +35,8 @@ async def write_across(app, edited: dict, *updates) -> None:
     """Hold a Write up, as an atomic batch that turns on a meter does, until an edit is acknowledged."""
     leader, deployment = app.leader, app.leader.state.named("app")
     server = SimpleNamespace(leader=leader)
-    context = SimpleNamespace(leader=leader, server=server, tenant=None, caller=Caller("operator"))
-    switch = Switch(context, deployment, 1, Controllers(), Pipelines())
+    context = SimpleNamespace(leader=leader, server=server, tenant=None, caller=Requester("operator"))
+    switch = TenantSwitch(context, deployment, 1, Controllers(), Pipelines())
     switch.controllers.arbiter.bid("primary", p4r.MasterArbitrationUpdate(election_id={"low": 1}))
     await switch.config()
     request = p4r.WriteRequest(device_id=1, election_id={"low": 1})

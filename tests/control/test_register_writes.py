@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki.control.callers import OpenCalls
-from tasuki.control.inspection.register_orders import Request
+from tasuki.control.inspection.register_orders import RegisterRequest
 from tasuki.control.inspection.registers import RegisterWrite, write_register
 from tasuki.errors import EndedTokenError, OvertakenError
 from tests.rollout.test_custody import counting_cluster
@@ -29,8 +29,8 @@ def leader():
     )
 
 
-def unrepeatable() -> Request:
-    return Request("", defaultdict(set), is_repeatable=False)
+def unrepeatable() -> RegisterRequest:
+    return RegisterRequest("", defaultdict(set), is_repeatable=False)
 
 
 async def write(leader, *writes):

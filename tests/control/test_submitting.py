@@ -23,7 +23,7 @@ from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.merging import Merging
 from tasuki.control.leading.submitting import submit
 from tasuki.control.p4runtime import streams
-from tasuki.control.p4runtime.switch import Controllers, Switch
+from tasuki.control.p4runtime.switch import Controllers, TenantSwitch
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants import entries
@@ -33,7 +33,7 @@ from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import Caller, CompileJob, State, Submission
+from tasuki.rollout import CompileJob, Requester, State, Submission
 from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
@@ -44,7 +44,7 @@ from tasuki.wire.directory import Address, Directory
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tasuki.writes import DeploymentWrites, Repeatable, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
-from tasuki.writes.log import Stored
+from tasuki.writes.log import StoredWrites
 from tests.control.test_leader import ASLEEP
 from tests.p4runtime.one_register import Form
 from tests.support import externs
@@ -115,7 +115,7 @@ class App:
         self.leader.workers.holds = False
 
     async def write_session(self):
-        (row,) = p4.rows_for(p4.CloneSession(1, (p4.Replica(2),)), [p4.INGRESS_SESSIONS]).values()
+        (row,) = p4.rows_for(p4.CloneSession(1, (p4.GroupReplica(2),)), [p4.INGRESS_SESSIONS]).values()
         entry = TableEntry(p4.INGRESS_SESSIONS, row.match, calls=row.calls)
         return await self.leader.entries.write("app", [Update(Verb.INSERT, entry)], Write(()), holds_always)
 
@@ -525,9 +525,9 @@ async def test_a_write_that_has_passed_its_trial_is_never_overtaken(app, monkeyp
     ).rejections
 
 
-def switch_of(app) -> Switch:
+def switch_of(app) -> TenantSwitch:
     context = SimpleNamespace(leader=app.leader, server=SimpleNamespace(leader=app.leader))
-    return Switch(context, app.leader.state.named("app"), 1, Controllers(), None)
+    return TenantSwitch(context, app.leader.state.named("app"), 1, Controllers(), None)
 
 
 async def test_a_new_primary_is_told_only_after_the_edit_of_one_that_died(app, monkeypatch):
@@ -538,7 +538,7 @@ async def test_a_new_primary_is_told_only_after_the_edit_of_one_that_died(app, m
     edit = await app.begin(app.put(NO_OLD_RULE.keys()))
     edit.cancel()
     await asyncio.wait([edit])
-    told_at, controller = asyncio.Future(), streams.Controller(switch_of(app))
+    told_at, controller = asyncio.Future(), streams.ControllerStream(switch_of(app))
     monkeypatch.setattr(streams.calls, "send", send)
     controller.switch.controllers.arbiter.bid(controller, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
     controller.tell_standing()
@@ -552,7 +552,7 @@ async def test_a_new_primary_is_told_only_after_the_edit_of_one_that_died(app, m
 async def test_a_primary_whose_stream_has_ended_with_the_term_is_sent_on_and_not_denied(app, end):
     await app.put(PLAIN.keys())
     switch = switch_of(app)
-    controller = streams.Controller(switch)
+    controller = streams.ControllerStream(switch)
     switch.controllers.arbiter.bid(controller, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
     if end == "it has stopped leading":
         switch.context.server.leader = None
@@ -571,7 +571,7 @@ async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):
     writes.cut_short.add(key.key)  # as an earlier leader's
     app.leader.began_s -= RETURN_WITHIN_S
     await switch.wait_for_what_was_cut_short()
-    assert not DeploymentWrites("next", Stored(receipts=writes._receipts)).cut_short
+    assert not DeploymentWrites("next", StoredWrites(receipts=writes._receipts)).cut_short
 
 
 async def test_an_edit_goes_by_the_present_releases_though_its_deployment_has_moved_since_it_began(app):
@@ -581,7 +581,7 @@ async def test_an_edit_goes_by_the_present_releases_though_its_deployment_has_mo
         replace(known, target=leader.state.serial + 1),
         await leader.documents.read("app", document(100), None),
     )
-    wanted = Submission("app", edit.request.service, edit.request.digest, Caller("operator"), "")
+    wanted = Submission("app", edit.request.service, edit.request.digest, Requester("operator"), "")
     merged = await Merging(leader, stale, wanted, edit, heritage_of_next(leader.state, known), dry=True).run()
     assert merged.change.file == edit.request.digest
     assert (await submit(leader, wanted, edit, of=None)).outcome.version == 2
@@ -627,7 +627,9 @@ async def test_a_clearing_is_owed_from_its_commit_until_an_undo(app, steps, is_c
     for step in [*steps.split(), "edit"]:
         if step in ("commit", "save"):
             config = await leader.documents.read("app", document(100, **PLAIN.keys(keep_entries=False)), None)
-            wanted = Submission("app", config.request.service, config.request.digest, Caller("operator"), "")
+            wanted = Submission(
+                "app", config.request.service, config.request.digest, Requester("operator"), ""
+            )
             await submit(leader, replace(wanted, clears_arrays=True, pauses=step == "save"), config, of=None)
         elif step == "edit":
             assert (await app.put(PLAIN.keys())).is_success

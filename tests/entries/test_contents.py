@@ -9,18 +9,18 @@ from tasuki.entries import (
     Catalog,
     Code,
     Contents,
+    ContentsView,
     DefaultAction,
-    Group,
-    Kind,
-    Member,
+    ItemKind,
+    ProfileMember,
     Rejection,
     Schema,
+    SelectorGroup,
     Space,
     TableEntry,
     Transaction,
     Update,
     Verb,
-    View,
     read_write,
 )
 from tasuki.errors import InputError
@@ -45,7 +45,7 @@ def route(prefix, port=1):
 class Switch:
     def __init__(self):
         self.transaction = Transaction(Contents())
-        self.view = View(SCHEMA, self.transaction.contents)
+        self.view = ContentsView(SCHEMA, self.transaction.contents)
 
     def write(self, verb, entity):
         checked = SCHEMA.check(Update(verb, entity))
@@ -65,7 +65,7 @@ def test_a_row_is_inserted_once_and_must_exist_to_be_changed(switch):
     assert switch.write(Verb.DELETE, route(1)) is Code.NOT_FOUND
     assert switch.write(Verb.INSERT, route(1)) is None
     assert switch.write(Verb.INSERT, route(1, port=2)) is Code.ALREADY_EXISTS
-    assert list(switch.view.all_in(Space(Kind.ROW, "routes"))) == [route(1)]
+    assert list(switch.view.all_in(Space(ItemKind.ROW, "routes"))) == [route(1)]
 
 
 def test_a_full_table_takes_a_modify_and_no_insert(switch):
@@ -94,14 +94,14 @@ def test_an_unsound_update_gets_the_specifications_code(switch, entity, code):
 def test_rows_follow_their_group_and_groups_their_members(switch):
     path = TableEntry("paths", (Masked(1, 255),), group=9)
     assert switch.write(Verb.INSERT, path) is Code.NOT_FOUND
-    for entity in (Member("ecmp", 1, forward(1)), Member("ecmp", 2, forward(2))):
+    for entity in (ProfileMember("ecmp", 1, forward(1)), ProfileMember("ecmp", 2, forward(2))):
         switch.write(Verb.INSERT, entity)
-    switch.write(Verb.INSERT, Group("ecmp", 9, ((1, 2), (2, 1))))
+    switch.write(Verb.INSERT, SelectorGroup("ecmp", 9, ((1, 2), (2, 1))))
     switch.write(Verb.INSERT, path)
-    switch.write(Verb.MODIFY, Member("ecmp", 1, forward(5)))
+    switch.write(Verb.MODIFY, ProfileMember("ecmp", 1, forward(5)))
     assert switch.view.find(path).calls == (forward(5), forward(5), forward(2))
-    assert switch.write(Verb.DELETE, Member("ecmp", 2)) is Code.FAILED_PRECONDITION
-    assert switch.write(Verb.DELETE, Group("ecmp", 9)) is Code.FAILED_PRECONDITION
+    assert switch.write(Verb.DELETE, ProfileMember("ecmp", 2)) is Code.FAILED_PRECONDITION
+    assert switch.write(Verb.DELETE, SelectorGroup("ecmp", 9)) is Code.FAILED_PRECONDITION
     list(switch.transaction.roll_back())
     assert switch.transaction.contents.size_bytes == 0
 
@@ -128,8 +128,8 @@ def test_an_edit_cannot_make_the_entries_larger_than_writes_could(switch, monkey
 
 def test_a_larger_table_with_another_action_is_known_to_fit_without_a_look_at_its_rows():
     larger = Schema({"routes": replace(ROUTES, max_size=9, actions=ACTIONS | {"mirror": ()})})
-    assert larger.allows_all_of(SCHEMA, Space(Kind.ROW, "routes"))
-    assert not SCHEMA.allows_all_of(larger, Space(Kind.ROW, "routes"))
+    assert larger.allows_all_of(SCHEMA, Space(ItemKind.ROW, "routes"))
+    assert not SCHEMA.allows_all_of(larger, Space(ItemKind.ROW, "routes"))
 
 
 def test_a_document_names_its_first_bad_row():
@@ -139,7 +139,7 @@ def test_a_document_names_its_first_bad_row():
 
 
 def test_a_catalog_survives_the_store():
-    catalog = Catalog(SCHEMA, {Space(Kind.ROW, "routes"): {b"key": b"value"}})
+    catalog = Catalog(SCHEMA, {Space(ItemKind.ROW, "routes"): {b"key": b"value"}})
     assert Catalog.decode(catalog.encode()) == catalog
 
 
@@ -149,4 +149,7 @@ def test_rows_of_one_priority_are_listed_in_the_order_in_which_they_win():
     winner, loser = (TableEntry("rules", (Masked(0, mask),), 1, (forward(1),)) for mask in (1, 2))
     for row, order in ((loser, 2), (winner, 1)):  # as a compacted log may have them
         transaction.apply(schema.check(Update(Verb.INSERT, row)), schema, order)
-    assert list(View(schema, transaction.contents).all_in(Space(Kind.ROW, "rules"))) == [winner, loser]
+    assert list(ContentsView(schema, transaction.contents).all_in(Space(ItemKind.ROW, "rules"))) == [
+        winner,
+        loser,
+    ]

@@ -4,13 +4,13 @@ import itertools
 
 import pytest
 
-from tasuki.entries import Kind, Schema, Space, items
+from tasuki.entries import ItemKind, Schema, Space, items
 from tasuki.entries.following import Follower
 from tasuki.errors import InputError
 from tasuki.p4 import Call, KeySignature, Masked, Parameter, Range, TableSignature
 from tasuki.p4.key_conversion import CannotFollowError
 
-SPACE = Space(Kind.ROW, "t")
+SPACE = Space(ItemKind.ROW, "t")
 ANY = Masked(0, 0)
 
 

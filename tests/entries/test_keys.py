@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.entries import Change, _keys, items
+from tasuki.entries import ItemChange, _keys, items
 from tasuki.shards import TableShards
 from tasuki.shards.placement import order_of
 
@@ -46,10 +46,10 @@ def test_rows_get_the_same_homes_and_positions_together_as_alone(is_steered):
 
 def test_changes_keep_their_order_within_each_home_and_cut_ones_are_refused():
     changes = [
-        Change(b"a", bytes(70_000), True),
-        Change(b"b" * 300, None),
-        Change(b"c", b"v"),
-        Change(b"", None),
+        ItemChange(b"a", bytes(70_000), True),
+        ItemChange(b"b" * 300, None),
+        ItemChange(b"c", b"v"),
+        ItemChange(b"", None),
     ]
     encoded, homes = items.encode(changes), bytes([255, 3, 255, 3])
     assert _keys.changed_keys(encoded) == [change.key for change in changes]

@@ -11,10 +11,17 @@ from tasuki import p4
 from tasuki.client.chunks import with_chunks_named
 from tasuki.control.compiling.file_rows import list_chunks, load_chunked_entries
 from tasuki.emulator.engine import Segment
-from tasuki.entries import Catalog, Contents, Kind, Schema, Space, View, banks, items
+from tasuki.entries import Catalog, Contents, ContentsView, ItemKind, Schema, Space, banks, items
 from tasuki.entries.drift import drift_from
-from tasuki.entries.edits import Edit, Mode
-from tasuki.entries.large_files import Stored, as_sent, chunks_in, take_chunks_out, to_store, with_texts
+from tasuki.entries.edits import EntriesEdit, Mode
+from tasuki.entries.large_files import (
+    StoredDocument,
+    as_sent,
+    chunks_in,
+    take_chunks_out,
+    to_store,
+    with_texts,
+)
 from tasuki.entries.merging import merge
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows
 from tasuki.errors import InputError
@@ -24,7 +31,7 @@ from tests.support.programs.large_tables import large_program, rows
 from tests.support.programs.oversized import frame, row, shown_in
 
 COUNT = 24_000
-BIG = Space(Kind.ROW, "big")
+BIG = Space(ItemKind.ROW, "big")
 PROGRAM = large_program(30_000, "lpm")
 MANY = rows(range(COUNT), "lpm")
 
@@ -65,7 +72,7 @@ def test_an_edit_sends_only_the_chunk_that_has_changed():
     assert b"".join(as_sent(stored)) == body
     assert chunks_in(stored.document)[1:] == chunks_in(earlier.document)[1:]
     with pytest.raises(InputError, match="no chunk of the version"):
-        to_store(shorter, plain_request, Stored(b"{}"))
+        to_store(shorter, plain_request, StoredDocument(b"{}"))
 
 
 def test_names_of_chunks_cannot_add_up_to_more_than_a_deployment_may_have():
@@ -131,7 +138,7 @@ def test_a_catalog_and_a_bank_from_before_chunks_open_whole():
     assert banks.load_bank(p4.dump_entries(whole, PROGRAM), PROGRAM) == whole
 
 
-def merged(latest: Catalog, present: dict, edit: Edit):
+def merged(latest: Catalog, present: dict, edit: EntriesEdit):
     steps = merge(latest, Contents({BIG: present}), edit)
     with pytest.raises(StopIteration) as end:
         while True:
@@ -161,7 +168,7 @@ def test_a_merge_that_looks_only_at_changed_rows_agrees_with_the_full_one(mode, 
         outcomes = []
         for fewest in (100, 1):
             monkeypatch.setattr("tasuki.entries.packed.FEWEST_PACKED_ROWS", fewest)
-            found = merged(last, present, Edit(mode, file, file, last))
+            found = merged(last, present, EntriesEdit(mode, file, file, last))
             outcomes.append(
                 (found.misfits, bodies(found.result.spaces[BIG]), found.discarded, found.set_aside)
             )
@@ -176,7 +183,7 @@ def test_a_merge_that_looks_only_at_changed_rows_agrees_with_the_full_one(mode, 
 
 
 def test_a_copy_for_a_replay_costs_its_tenant_far_less_than_a_listing():
-    view = View(Schema.of(PROGRAM), Contents({BIG: {b"%d" % key: b"" for key in range(COUNT)}}))
+    view = ContentsView(Schema.of(PROGRAM), Contents({BIG: {b"%d" % key: b"" for key in range(COUNT)}}))
     view.copy()
     assert 0 < view.listed < COUNT / 100
 

@@ -8,18 +8,18 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki import p4
-from tasuki.entries import Contents, Kind, Rejection, Schema, Space, Update, Verb, items, read_write
+from tasuki.entries import Contents, ItemKind, Rejection, Schema, Space, Update, Verb, items, read_write
 from tasuki.entries.documents import read_runs
 from tasuki.entries.items import Body, encode_body, unpack
-from tasuki.entries.runs import Run, read_updates
+from tasuki.entries.runs import UpdateRun, read_updates
 from tasuki.errors import InputError
 from tasuki.p4 import KeySignature, Parameter, TableSignature
 from tasuki.p4runtime import tables
-from tasuki.p4runtime.pipeline import Action, MatchField, Table
+from tasuki.p4runtime.pipeline import ActionInfo, MatchField, TableInfo
 from tasuki.p4runtime.runs import _form_of
 from tasuki.writes import Write
 from tasuki.writes.deployment import _apply_all
-from tasuki.writes.versions import JointTransaction, Version
+from tasuki.writes.versions import JointTransaction, VersionEntries
 
 ACTIONS = {"in.set": (Parameter("port", 9), Parameter("to", 128)), "in." + "long" * 10: ()}
 ROUTE_KEYS = KeySignature("vrf", "exact", 48), KeySignature("to", "lpm", 128)
@@ -110,15 +110,17 @@ def test_a_key_that_a_row_repeats_is_not_read_natively(twice):
         read_runs(document[:-1] + b"," + document[1:], SCHEMA)
 
 
-def message_table(signature: TableSignature, number: int) -> Table:
+def message_table(signature: TableSignature, number: int) -> TableInfo:
     fields = tuple(MatchField(n, key.name, key.kind, key.bits) for n, key in enumerate(signature.keys, 1))
-    actions = {n: Action(n, name, dict(enumerate(ACTIONS[name], 1)), 0) for n, name in enumerate(ACTIONS, 1)}
-    return Table(
+    actions = {
+        n: ActionInfo(n, name, dict(enumerate(ACTIONS[name], 1)), 0) for n, name in enumerate(ACTIONS, 1)
+    }
+    return TableInfo(
         number, signature, fields, actions, 0, None, None, "hits" * signature.has_idle_timeouts or None
     )
 
 
-def update_message(random: Random, table: Table) -> bytes:
+def update_message(random: Random, table: TableInfo) -> bytes:
     def value(bits: int, mask: int = -1) -> bytes:
         number = some_number(random, bits) & mask
         return number.to_bytes((number.bit_length() + 7) // 8 + (random.random() < 0.5))
@@ -148,7 +150,7 @@ def test_the_native_reader_of_update_messages_agrees_with_python_or_declines():
     for _ in range(10_000):
         encoded = damaged(update_message(random, by_id[random.randint(1, 2)]), random)
         (run,) = read_updates([encoded], forms)
-        if isinstance(run, Run):
+        if isinstance(run, UpdateRun):
             update = p4r.Update.FromString(encoded)
             entry, verb = update.entity.table_entry, Verb[p4r.Update.Type.Name(update.type)]
             expected = SCHEMA.check(Update(verb, tables.read_row(None, by_id[entry.table_id], verb, entry)))
@@ -161,7 +163,9 @@ def test_the_native_reader_of_update_messages_agrees_with_python_or_declines():
 
 def outcome_of(parts, contents: Contents, is_atomic: bool, order: int):
     smaller = Schema({"routes": replace(ROUTES, max_size=10)})
-    transaction = JointTransaction(Version("", SCHEMA, 1, contents), [Version("", smaller, 1, contents)])
+    transaction = JointTransaction(
+        VersionEntries("", SCHEMA, 1, contents), [VersionEntries("", smaller, 1, contents)]
+    )
     steps = _apply_all(Write(parts, is_atomic), transaction, order)
     with pytest.raises(StopIteration) as end:
         while True:
@@ -174,13 +178,13 @@ def outcome_of(parts, contents: Contents, is_atomic: bool, order: int):
 
 
 def test_runs_are_decided_as_their_updates_would_be_one_by_one():
-    random, space, in_runs, singly = Random(1), Space(Kind.ROW, "routes"), Contents(), Contents()
+    random, space, in_runs, singly = Random(1), Space(ItemKind.ROW, "routes"), Contents(), Contents()
 
-    def some_run() -> Run:
+    def some_run() -> UpdateRun:
         verb, numbers = random.choice(list(Verb)), random.choices(range(20), k=random.randint(1, 3))
         keys = [items.row_key([p4.Masked(n, (1 << 48) - 1), p4.Masked(0, 0)], 0) for n in numbers]
         bodies = [items.encode_body(items.Body((), (("in.set", (random.randrange(300), 0)),))) for _ in keys]
-        return Run(verb, space, keys, [] if verb is Verb.DELETE else bodies)
+        return UpdateRun(verb, space, keys, [] if verb is Verb.DELETE else bodies)
 
     for revision in range(3000):
         runs, is_atomic = [some_run() for _ in range(random.randint(1, 8))], random.random() < 0.5

@@ -2,11 +2,11 @@
 
 import time
 
-from tasuki.entries.items import Step
+from tasuki.entries.items import WorkSlice
 
 
 def test_a_few_small_rows_fill_a_step_if_each_takes_long():
-    step = Step(500)
+    step = WorkSlice(500)
     assert not step.is_full_after(b"row")
     time.sleep(0.05)
     assert step.is_full_after(b"row")

@@ -3,7 +3,7 @@
 import pytest
 
 from tasuki.entries import Catalog, Contents, Schema, items
-from tasuki.entries.edits import Edit, Merged, Mode, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, SetAside
 from tasuki.entries.rows import Row
 from tasuki.entries.written_arguments import note_of, notes_of
 from tasuki.p4 import Call, Masked
@@ -22,7 +22,7 @@ def undo_to(restored: Schema, *, is_noted: bool = False, **how) -> Merged:
     notes = {notes_of(SPACE): {KEY: note_of({"go spare": [9]})}} if is_noted else {}
     contents = Contents({SPACE: {KEY: items.value_of(0, body(1))}, **notes})
     serving, given = Catalog(SERVING, {}), Catalog(restored, {})
-    return merged(serving, contents, Edit(Mode.UNDO, given, given, serving, **how))
+    return merged(serving, contents, EntriesEdit(Mode.UNDO, given, given, serving, **how))
 
 
 def held_by_0_6_0() -> dict:

@@ -5,8 +5,8 @@ import pytest
 
 from tasuki.fabric import (
     ArrayNeed,
-    Layout,
     Needs,
+    StageLayout,
     StageUse,
     SwitchModel,
     TableNeed,
@@ -90,7 +90,7 @@ def test_a_chain_longer_than_the_switch_is_proven_not_to_pack():
 
 def test_a_switch_that_only_forwards_takes_only_glue():
     forwarder = replace(MODEL, stages=0)
-    assert pack(Needs(()), forwarder) == Layout({}, {})
+    assert pack(Needs(()), forwarder) == StageLayout({}, {})
     assert pack(Needs((TableNeed("t", 0, 0),)), forwarder, thorough=True) is None
 
 
@@ -109,7 +109,7 @@ def test_a_switch_that_only_forwards_takes_only_glue():
 )
 def test_each_fault_of_a_layout_is_named(tables, arrays, fault):
     needs = Needs((TableNeed("a", 1, 0), TableNeed("b", 3, 2, ((0, 1),))), (ArrayNeed("r", 1),))
-    assert layout_faults(needs, Layout({"a": ((0, 1, 0),), **tables}, arrays)) == [fault]
+    assert layout_faults(needs, StageLayout({"a": ((0, 1, 0),), **tables}, arrays)) == [fault]
 
 
 def test_each_overused_resource_is_named():

@@ -13,10 +13,10 @@ from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.forwarding import (
     NO_DEPLOYMENT,
     TO_STANDBY,
-    Batch,
     Deliver,
     Forward,
     Ingress,
+    PacketBatch,
     Phase,
     Progress,
     Purpose,
@@ -105,7 +105,7 @@ class Outages(Scene):
             self.broken.add(promise)
 
     def step(self, sender, receiver):
-        if isinstance(self.queues[sender, receiver][0], Batch):
+        if isinstance(self.queues[sender, receiver][0], PacketBatch):
             self.carried.add((sender, receiver))
             generation = self.nodes[receiver]._generations.get(1)
             self._require(not (generation and generation.is_sealed), NOT_EMPTY)

@@ -3,12 +3,12 @@
 from types import SimpleNamespace
 from typing import NamedTuple
 
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
 from tasuki.forwarding.machine.vertex import Duty
 from tasuki.forwarding.packets import ORIGIN_BYTES, record
 
-FIRST, SECOND = (Batch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
+FIRST, SECOND = (PacketBatch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
 
 
 class Entry(NamedTuple):
@@ -38,7 +38,7 @@ class OthersEntry(Entry):
 
 
 def test_one_deployments_flood_leaves_room_for_another_deployments_packets():
-    buffer, megabyte = PacketBuffer(), Batch(bytes(1 << 20), bytes(ORIGIN_BYTES))
+    buffer, megabyte = PacketBuffer(), PacketBatch(bytes(1 << 20), bytes(ORIGIN_BYTES))
     while buffer.put(NoRoute(Entry(3), 0), megabyte):
         pass
     assert all(buffer.put(NoRoute(OthersEntry(4), 0), megabyte) for _ in range(20))

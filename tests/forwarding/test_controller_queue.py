@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from tasuki.forwarding import controller_queue
-from tasuki.forwarding.controller_queue import PACKET_IN, ControllerQueue, Message, Reading, position_key
+from tasuki.forwarding.controller_queue import PACKET_IN, ControllerQueue, Message, QueueReading, position_key
 from tasuki.forwarding.cpu_port import UNREAD, Origin
 from tasuki.forwarding.node import DIGEST_CHANGED
 
@@ -27,7 +27,7 @@ def listened_to_by(*roles: str) -> ControllerQueue:
 
 def read(queue, role="a", stream="stream", *, confirmed=None, **keys) -> list[int]:
     positions = {position_key("queue", kind): number for kind, number in (confirmed or {}).items()}
-    batch = queue.read(Reading(role, stream, "queue", confirmed=positions, **keys), next(STAMPS))
+    batch = queue.read(QueueReading(role, stream, "queue", confirmed=positions, **keys), next(STAMPS))
     return [int.from_bytes(message.data) for _, message in batch.messages]
 
 
@@ -61,7 +61,7 @@ def test_a_full_queue_costs_only_the_roles_that_are_behind_and_counts_each_messa
     for mark in range(1, 16):
         queue.put(messages(mark), 0)
         heard += read(queue, confirmed={PACKET_IN: mark - 1})
-    assert queue.read(Reading("a", "stream"), next(STAMPS)).overrun == {"slow", "slower"}
+    assert queue.read(QueueReading("a", "stream"), next(STAMPS)).overrun == {"slow", "slower"}
     assert (heard, read(queue, "slow")) == (list(range(1, 16)), list(range(6, 16)))
     assert queue.take_losses() == {UNREAD: 5}
 
@@ -89,14 +89,14 @@ def test_an_order_that_comes_late_changes_nothing():
     queue.set_listeners(frozenset("ab"), next(STAMPS))
     read(queue)
     queue.set_listeners(frozenset("a"), old)
-    assert not queue.read(Reading("a", "ended"), old).messages
+    assert not queue.read(QueueReading("a", "ended"), old).messages
     assert (read(queue), read(queue, "b"), queue.take_losses()) == ([1], [1], {})
 
 
 def test_the_numbers_of_a_queue_from_before_a_restart_confirm_nothing():
     queue = listened_to_by("a")
     queue.put(messages(1, 2), 0)
-    stale = Reading("a", "stream", "earlier", 9, {position_key("earlier", PACKET_IN): 9}, frozenset({1}))
+    stale = QueueReading("a", "stream", "earlier", 9, {position_key("earlier", PACKET_IN): 9}, frozenset({1}))
     for _ in range(2):
         assert len(queue.read(stale, next(STAMPS)).messages) == 2
 
@@ -116,7 +116,7 @@ def test_a_listener_that_confirms_nothing_is_given_a_bounded_amount():
     while heard := read(queue, fetched_through=through):
         through = heard[-1]
     assert through == -(-controller_queue.MOST_UNCONFIRMED_BYTES // messages(0)[0].size_bytes)
-    assert queue.read(Reading("a", "stream", "queue", through), next(STAMPS)).must_confirm
+    assert queue.read(QueueReading("a", "stream", "queue", through), next(STAMPS)).must_confirm
 
 
 @dataclass

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 
-from tasuki.forwarding import Batch, NodeMachine
+from tasuki.forwarding import NodeMachine, PacketBatch
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.traffic.holds import MOST_DEFERRED_S, MOST_HELD_BYTES
 from tasuki.forwarding.messages import Bind, Close, Flush
@@ -39,7 +39,7 @@ class Switch:
     def send(self):
         self.machine.advance()
         for item in self.machine.take("b", math.inf):
-            if isinstance(item, Batch):
+            if isinstance(item, PacketBatch):
                 self.sent += [(tag, int.from_bytes(frame)) for tag, frame in split_records(item.records)]
             elif isinstance(item, Close | Flush):
                 self.sent.append(item)
@@ -92,7 +92,7 @@ def test_what_waits_for_a_fast_link_is_handled_a_millisecond_at_a_time():
     machine = Switch().machine
     machine.receive_packets("west", record(FAST, bytes(246)) * 5000)
     machine.advance()
-    batches = [item for item in machine.take("b", math.inf) if isinstance(item, Batch)]
+    batches = [item for item in machine.take("b", math.inf) if isinstance(item, PacketBatch)]
     assert [len(batch.records) for batch in batches] == [125_000] * 10
 
 

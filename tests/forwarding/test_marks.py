@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.marks import NO_MARK, Lanes, Mark, MarkTable, Ordering, Renumbering, copy_bits
-from tasuki.forwarding.packets import MARKER, Exit, IngressRule, Rule, record, split_records
+from tasuki.forwarding.marks import NO_MARK, Lanes, Mark, MarkRenumbering, MarkTable, Ordering, copy_bits
+from tasuki.forwarding.packets import MARKER, GroupExit, IngressRule, Rule, record, split_records
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, wake
 from tests.support.graphs import VNI, stateful
@@ -19,7 +19,7 @@ FAN_OUTS = (0, 1, 2, 70)
 
 def through_a_segment(packets, hosts, fan_outs, *, makes_copies):
     """Each packet is a serial and a mark. It runs on one of two hosts, and becomes some number of packets."""
-    renumberings, output = [Renumbering(6 * makes_copies) for _ in range(2)], []
+    renumberings, output = [MarkRenumbering(6 * makes_copies) for _ in range(2)], []
     for (serial, mark), host, fan_out in zip(packets, hosts, fan_outs, strict=False):
         renumberings[host].take(mark)
         output += [(serial, renumberings[host].give()) for _ in range(fan_out)]
@@ -129,14 +129,14 @@ class FanningOut:
 @pytest.mark.parametrize("fan_outs", [[1], [0, 1], [0, 1, 2, 5]])
 def test_steady_traffic_has_one_marker_on_each_link_whatever_its_segments_drop_or_copy(fan_outs):
     random, endpoint, links = Random(0), PacketLoop(48), []
-    endpoint.set_ingress(VNI, IngressRule(0, (), {0: Exit(1, 7)}, 1500, 99, lanes=Lanes.of(1, 1, 1)))
+    endpoint.set_ingress(VNI, IngressRule(0, (), {0: GroupExit(1, 7)}, 1500, 99, lanes=Lanes.of(1, 1, 1)))
     endpoint.enter(b"".join(record(0, datagram(VNI, frame(random.choice(fan_outs), n))) for n in range(300)))
     sender, ordering = endpoint, Ordering((0,), group=0, copy_bits=copy_bits(4) if max(fan_outs) > 1 else 0)
     for _ in range(5):
         [(_, records, origins)] = sender.take()
         links.append(sender.with_markers(1, records, origins))
         sender = PacketLoop(48)
-        sender.set_rule(7, Rule(frozenset([2]), {0: Exit(1, 7)}, FanningOut(), ordering=ordering))
+        sender.set_rule(7, Rule(frozenset([2]), {0: GroupExit(1, 7)}, FanningOut(), ordering=ordering))
         sender.process(2, links[-1])
     assert [sum(tag == MARKER for tag, _ in split_records(link)) for link in links] == [1] * 5
 

@@ -9,7 +9,7 @@ from tasuki.forwarding.machine import barriers, leaving
 from tasuki.forwarding.machine.core import NodeMachine
 from tasuki.forwarding.machine.custody import Custody, switchover
 from tasuki.forwarding.machine.custody.relays import Station
-from tasuki.forwarding.machine.generation import Generation, Recovery
+from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
 from tasuki.forwarding.machine.outages import Outages as OutagesOfANode
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.vertex import Vertex
@@ -273,7 +273,7 @@ def lets_a_cut_end_a_leave(patch):
             generation.note_leave(hop, 0)
         original(generation, neighbour)
 
-    wrap(patch, Generation, "take_down", take_down)
+    wrap(patch, NodeGeneration, "take_down", take_down)
 
 
 def takes_a_cut_for_an_answer(patch):
@@ -282,7 +282,7 @@ def takes_a_cut_for_an_answer(patch):
             vertex.vacated_by |= {neighbour}
         original(generation, neighbour)
 
-    wrap(patch, Generation, "take_down", take_down)
+    wrap(patch, NodeGeneration, "take_down", take_down)
 
 
 def ignores_a_late_rebind(patch):
@@ -308,7 +308,7 @@ def takes_back_a_neighbour_that_it_has_given_up(patch):
         if neighbour in generation.away:
             generation.recovering[neighbour] = Recovery.AWAY
 
-    wrap(patch, Generation, "give_up", give_up)
+    wrap(patch, NodeGeneration, "give_up", give_up)
 
 
 def refuses_after_it_was_vacated(patch):

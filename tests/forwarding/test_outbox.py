@@ -8,9 +8,9 @@ from dataclasses import replace
 import pytest
 
 from tasuki.emulator.engine import NativeLoop
-from tasuki.forwarding import Batch, Deliver, Forward, NodeMachine, Outbox
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Share
-from tasuki.forwarding.messages import Bind, Close, Unbind, Update, Writes
+from tasuki.forwarding import Deliver, Forward, LinkOutbox, NodeMachine, PacketBatch
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, LinkShare
+from tasuki.forwarding.messages import Bind, CellsUpdate, CellWrites, Close, Unbind
 from tasuki.forwarding.packets import EXCESS, origin, record, split_records
 from tasuki.forwarding.terms import Stamp
 from tests.support.graphs import VNI, Graph, square, stateless
@@ -20,7 +20,7 @@ SMALL, LARGE = 1, 2
 
 
 def piece(tag, size_bytes=1000):
-    return Batch(record(0, bytes(size_bytes - 4)), origin(0, tag, 0))
+    return PacketBatch(record(0, bytes(size_bytes - 4)), origin(0, tag, 0))
 
 
 def bytes_by_tag(items):
@@ -33,14 +33,14 @@ def bytes_by_tag(items):
 @pytest.mark.parametrize(
     ("mine", "theirs", "least"),
     [
-        (Share(0.75, 0), Share(0.2, 0.8), 0.74),
-        (Share(0, 0.6), Share(0.3, 0), 0.59),
-        (Share(), Share(), 0.49),
+        (LinkShare(0.75, 0), LinkShare(0.2, 0.8), 0.74),
+        (LinkShare(0, 0.6), LinkShare(0.3, 0), 0.59),
+        (LinkShare(), LinkShare(), 0.49),
     ],
     ids=["demand", "backups", "idle"],
 )
 def test_a_deployment_gets_what_is_reserved_for_it_however_much_another_sends(mine, theirs, least):
-    outbox = Outbox()
+    outbox = LinkOutbox()
     for _ in range(500):
         outbox.put("large", piece(LARGE, 16_000), theirs)
     for _ in range(5000):
@@ -52,7 +52,7 @@ def test_a_deployment_gets_what_is_reserved_for_it_however_much_another_sends(mi
 
 
 def test_a_deep_queue_holds_up_its_own_messages_and_nobody_elses():
-    outbox = Outbox()
+    outbox = LinkOutbox()
     outbox.put("large", piece(LARGE))
     outbox.put("large", Close(1, 0))
     outbox.put(NO_DEPLOYMENT, Unbind(1))
@@ -63,26 +63,29 @@ def test_a_deep_queue_holds_up_its_own_messages_and_nobody_elses():
 
 def test_register_writes_wait_for_credit_and_other_deployments_packets_pass_them():
     outbox, writes = (
-        Outbox(),
-        Writes(1, 1, False, (Update("register", None, Stamp(1, 0, 1), bytes(1 << 20)),)),
+        LinkOutbox(),
+        CellWrites(1, 1, False, (CellsUpdate("register", None, Stamp(1, 0, 1), bytes(1 << 20)),)),
     )
     for _ in range(4):
         outbox.put("holder", writes)
-    outbox.put("bystander", piece(SMALL), Share(0.1, 0))
+    outbox.put("bystander", piece(SMALL), LinkShare(0.1, 0))
     assert outbox.take(0, 0) == []
     assert outbox.take(2000, 2000) == [piece(SMALL), writes]
     assert outbox.take(0, 1) == [writes]
 
 
 def test_register_writes_do_not_wait_behind_their_deployments_packets():
-    outbox, writes = Outbox(), Writes(1, 1, False, (Update("register", None, Stamp(1, 0, 1), bytes(8)),))
+    outbox, writes = (
+        LinkOutbox(),
+        CellWrites(1, 1, False, (CellsUpdate("register", None, Stamp(1, 0, 1), bytes(8)),)),
+    )
     for item in (*[piece(LARGE)] * 100, writes):
         outbox.put("holder", item)
     assert writes in outbox.take(2000)
 
 
 def test_only_the_longest_queue_is_shed_once_memory_has_run_out():
-    outbox = Outbox()
+    outbox = LinkOutbox()
     for tag, pieces in [(LARGE, 100), (SMALL, 10)]:
         for _ in range(pieces):
             outbox.put(str(tag), piece(tag))
@@ -101,7 +104,7 @@ def endpoint(routes, **options):
 
 
 def marks_sent_to(machine, neighbour):
-    batches = [item for item in machine.take(neighbour, math.inf) if isinstance(item, Batch)]
+    batches = [item for item in machine.take(neighbour, math.inf) if isinstance(item, PacketBatch)]
     return [tag & EXCESS for batch in batches for tag, _ in split_records(batch.records)]
 
 
@@ -119,7 +122,7 @@ def test_a_switch_shares_a_link_by_what_its_routes_reserve():
         machine.commit(str(generation), (generation,))
         machine.receive_packets("a", record(100 * generation, bytes(1000)) * 2000)
     machine.advance()
-    sizes = bytes_by_tag(item for item in machine.take("d", 1_000_000) if isinstance(item, Batch))
+    sizes = bytes_by_tag(item for item in machine.take("d", 1_000_000) if isinstance(item, PacketBatch))
     assert sizes[100 * SMALL] > 0.78 * sizes.total()
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.entries import Purpose
-from tasuki.forwarding.machine import Batch
+from tasuki.forwarding.machine import PacketBatch
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import through, ticks
@@ -49,7 +49,7 @@ def hops_until_quiet(scene):
         hops, queues, scene.queues = hops + 1, scene.queues, {}
         for (sender, receiver), queue in queues.items():
             for item in queue:
-                if isinstance(item, Batch):
+                if isinstance(item, PacketBatch):
                     scene.nodes[receiver].receive_packets(sender, item.records)
                 else:
                     scene.nodes[receiver].receive(sender, item)

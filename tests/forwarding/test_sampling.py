@@ -1,10 +1,10 @@
 """A dropped packet is followed back, by digests, to the frame that entered."""
 
-from tasuki.forwarding.entries import Entry, Run
+from tasuki.forwarding.entries import RouteEntry, Run
 from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP
 from tasuki.forwarding.sampling import FIRST_SEGMENT_BYTES, DroppedPacket, Sampler, dropped_packets
 
-FIRST, SECOND = Entry(Run(0, in_port=7), {0: ()}, ()), Entry(Run(1), {2: ()}, ())
+FIRST, SECOND = RouteEntry(Run(0, in_port=7), {0: ()}, ()), RouteEntry(Run(1), {2: ()}, ())
 
 
 def sampled(entry, *packets):

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Page, Phase, Purpose, Run
 from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
-from tasuki.forwarding.messages import Writes
+from tasuki.forwarding.messages import CellWrites
 from tasuki.forwarding.packets import EXCESS, record
 from tasuki.forwarding.snapshots import OrderId, Snapshot
 from tasuki.forwarding.terms import ReplicaSet
@@ -684,7 +684,7 @@ def test_packets_wait_while_a_new_standby_is_sent_the_cells_and_then_all_leave()
             scene.step(*links[0])
 
     def is_a_copy(item):
-        return isinstance(item, Writes) and item.updates[0].since is None
+        return isinstance(item, CellWrites) and item.updates[0].since is None
 
     scene, second = Scene(alone(1, "b")), stateful(2, "b")
     send(scene, 10)

@@ -67,7 +67,7 @@ class Tenant:
 
     def count(self, flow: int) -> int:
         self.rig.send(self.vni, samples.frame(a=flow))
-        return samples.out_of(p4.Outcome(2, self.host.recv(2048)[8:]))
+        return samples.out_of(p4.PacketOutcome(2, self.host.recv(2048)[8:]))
 
     @property
     def register(self) -> api.Register:

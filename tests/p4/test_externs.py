@@ -20,7 +20,7 @@ from tests.support.programs import replicating, samples
 from tests.support.simple_switch import needs_simple_switch, run_document
 
 STRANGERS, ALARMS = p4.digest_table("stranger_t"), p4.digest_table("alarm_t")
-QUEUE = p4.Queue(depth=12, delay_us=3456)
+QUEUE = p4.OutputQueue(depth=12, delay_us=3456)
 CRC_16 = {"polynomial": "0x3d65", "final_xor_value": "0xffff", "data_reflected": True}
 CRC_32 = {"polynomial": "0x814141ab", "initial_remainder": 5, "remainder_reflected": True}
 EVERYTHING = {
@@ -95,7 +95,7 @@ def test_a_packet_that_is_copied_sends_its_digest_once():
     given = {"digest_entries": [{"digest": "seen"}], "multicast_group_entries": [group]}
     program = p4.load_program(source, given)
     for seed in range(6):
-        state, left = p4.State(), [(1, samples.frame(a=9))]
+        state, left = p4.ArrayState(), [(1, samples.frame(a=9))]
         split = split_at_random(program, Random(seed), ALL_PASSES)
         for segment in loaded(program, split, p4.load_entries(given, program)):
             switch = p4.Interpreter(*segment, state=state)

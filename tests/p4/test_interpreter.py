@@ -68,7 +68,7 @@ def test_a_parser_error_reaches_ingress_and_loses_no_byte(packet, error):
 
 
 def test_a_packet_shorter_than_its_first_header_passes_as_it_is():
-    assert process(running(Assign(OUT, Const(1))), b"abc") == p4.Outcome(0, b"abc")
+    assert process(running(Assign(OUT, Const(1))), b"abc") == p4.PacketOutcome(0, b"abc")
 
 
 def test_a_parser_that_loops_without_consuming_times_out():
@@ -134,7 +134,7 @@ def test_registers_and_counters_live_in_the_state_that_is_passed_in():
     program = running(
         p4.ReadRegister(OUT, "cells", A), p4.WriteRegister("cells", A, op("+", OUT, 1)), p4.Count("seen", A)
     )
-    state = p4.State(registers={"cells": {2: 4095}})
+    state = p4.ArrayState(registers={"cells": {2: 4095}})
     interpreter = p4.Interpreter(program, state=state)
     assert [out_of(interpreter.process(1, frame(a=a))) for a in (2, 2, 9)] == [4095, 0, 0]
     assert state.registers == {"cells": {2: 1}}

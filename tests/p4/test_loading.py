@@ -62,7 +62,7 @@ def test_the_bytes_do_not_depend_on_the_order_of_mappings():
         program,
         headers=dict(reversed(program.headers.items())),
         arrays=dict(reversed(program.arrays.items())),
-        ingress=p4.Pipeline(program.ingress.start, dict(reversed(program.ingress.nodes.items()))),
+        ingress=p4.ControlFlow(program.ingress.start, dict(reversed(program.ingress.nodes.items()))),
     )
     assert p4.dump_program(backwards) == p4.dump_program(program)
 

@@ -121,7 +121,7 @@ def branching() -> p4.Program:
     for name, number in (("hit", 100), ("miss", 200)):
         action = p4.Action(name, (), (*only.actions[0].body, Assign(OUT, op("+", OUT, number))))
         nodes[name] = replace(only, name=name, actions=(action,), default=p4.Call(name))
-    return replace(program, ingress=p4.Pipeline("first", nodes))
+    return replace(program, ingress=p4.ControlFlow("first", nodes))
 
 
 def test_the_rest_of_the_action_and_the_branch_follow_the_meter():
@@ -150,7 +150,7 @@ def test_a_meter_uses_its_own_switchs_clock_and_not_the_timestamp_of_an_earlier_
         "reads the time", Assign(SUM, source.intrinsic(p4.ARRIVAL_TIME)), Assign(A, op("&", SUM, 0))
     )
     nodes = {reading.name: replace(reading, next="first"), **source.ingress.nodes}
-    program, entries = load(replace(source, ingress=p4.Pipeline(reading.name, nodes)), {"config": CONFIG})
+    program, entries = load(replace(source, ingress=p4.ControlFlow(reading.name, nodes)), {"config": CONFIG})
     split = split_at_random(program, Random(seed), ALL_PASSES)
     chain = [p4.Interpreter(*each) for each in loaded(program, split, entries)]
     colours = []

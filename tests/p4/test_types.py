@@ -19,7 +19,7 @@ from tasuki.p4.types.recoding import counters_of_other_tables, recoding_between,
 from tasuki.p4c import compile_p4, has_p4c
 from tasuki.p4runtime.declared_types import types_of
 from tasuki.workload import FAMILIES, clos
-from tasuki.workload.families.family import Tenant
+from tasuki.workload.families.family import FamilyTenant
 from tests.p4.test_source_entries import SOURCE
 from tests.split.test_rewording import SERVICE
 from tests.support.programs import retyped
@@ -253,7 +253,7 @@ def assert_edits_recode_nothing(documents: Iterable[bytes]) -> None:
 def test_no_familys_edits_change_a_meaning(family, seed=0, edits=12):
     if FAMILIES[family].needs_p4c and not has_p4c():
         pytest.skip("p4c-bm2-ss is not on PATH")
-    tenant = Tenant("tenant", SERVICE, 24, tuple(range(edits)), seed)
+    tenant = FamilyTenant("tenant", SERVICE, 24, tuple(range(edits)), seed)
     versions = itertools.islice(FAMILIES[family].versions(tenant, clos(), random.Random(seed)), edits)
     assert_edits_recode_nothing(each.files.get(".json") or p4.dump_program(each.program) for each in versions)
 

@@ -161,7 +161,7 @@ class Comparison:
         if serving.is_used:
             cells[1] = serving.holding(cells.get(1, 0) + 1)
             self.switch.send(samples.frame(a=1))
-            assert samples.out_of(p4.Outcome(2, self.switch.delivered())) % 256 == cells[1] % 256
+            assert samples.out_of(p4.PacketOutcome(2, self.switch.delivered())) % 256 == cells[1] % 256
         if latest is self.model.serving or not (latest.clears or self.model.would_lose(latest.form)):
             indexes = [index for index in WATCHED if index < serving.size]
             expected = [latest.form.holding(cells.get(index, 0)) for index in indexes]

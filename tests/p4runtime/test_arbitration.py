@@ -10,7 +10,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import Controllers
-from tasuki.p4runtime.arbitration import Arbiter
+from tasuki.p4runtime.arbitration import Arbitration
 
 OLD, NEW, THIRD = "old", "new", "third"
 
@@ -36,7 +36,7 @@ def refusal(call, *arguments):
 
 
 def test_a_higher_bid_deposes_the_primary_and_both_are_told():
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     assert arbiter.bid(OLD, bid(5)) == [OLD]
     assert arbiter.bid(THIRD, bid(2)) == [THIRD]
     assert arbiter.bid(NEW, bid(6)) == [OLD, THIRD, NEW]
@@ -47,7 +47,7 @@ def test_a_higher_bid_deposes_the_primary_and_both_are_told():
 
 
 def test_no_backup_takes_over_without_bidding_as_high():
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     arbiter.bid(NEW, bid(6))
     arbiter.bid(OLD, bid(5))
     assert arbiter.leave(NEW) == [OLD]
@@ -57,7 +57,7 @@ def test_no_backup_takes_over_without_bidding_as_high():
 
 
 def test_a_backup_that_is_first_to_reach_a_new_leader_stays_a_backup():
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     arbiter.bid(OLD, bid(5), highest_known=6)
     assert not arbiter.is_primary(OLD)
     arbiter.bid(NEW, bid(6), highest_known=6)
@@ -65,7 +65,7 @@ def test_a_backup_that_is_first_to_reach_a_new_leader_stays_a_backup():
 
 
 def test_a_primary_is_still_awaited_once_its_backup_has_come_back_and_left():
-    arbiter = Arbiter({"": 10})
+    arbiter = Arbitration({"": 10})
     assert arbiter.awaited_ids() == {"": 10}
     arbiter.bid(OLD, bid(5), highest_known=10)
     arbiter.leave(OLD)
@@ -73,7 +73,7 @@ def test_a_primary_is_still_awaited_once_its_backup_has_come_back_and_left():
 
 
 def test_a_bid_that_is_taken_or_absent_makes_no_primary():
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     arbiter.bid(THIRD, bid())
     assert not arbiter.is_primary(THIRD)
     arbiter.bid(OLD, bid(5))
@@ -81,7 +81,7 @@ def test_a_bid_that_is_taken_or_absent_makes_no_primary():
 
 
 def test_each_role_has_its_own_primary_and_only_the_rights_that_it_asked_for():
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     arbiter.bid(OLD, bid(5))
     arbiter.bid(NEW, bid(5, "watcher", receives_packet_ins=True))
     arbiter.bid(THIRD, bid(5, "loader", can_push_pipeline=True))
@@ -98,7 +98,7 @@ def test_each_role_has_its_own_primary_and_only_the_rights_that_it_asked_for():
 
 
 def test_a_backup_cannot_take_rights_from_a_primary_that_named_no_role():
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     arbiter.bid(OLD, bid(5))
     arbiter.bid(NEW, bid(1, receives_packet_ins=False))
     assert arbiter.receivers() == {"": OLD}
@@ -106,7 +106,7 @@ def test_a_backup_cannot_take_rights_from_a_primary_that_named_no_role():
 
 
 def test_a_newcomer_becomes_the_primary_only_once_the_inherited_one_is_given_up():
-    arbiter = Arbiter({"": 100})
+    arbiter = Arbitration({"": 100})
     arbiter.bid(NEW, bid(1))
     assert standing(arbiter, NEW) == (Status.ALREADY_EXISTS, 100)
     assert arbiter.awaited_ids() == {"": 100}
@@ -115,7 +115,7 @@ def test_a_newcomer_becomes_the_primary_only_once_the_inherited_one_is_given_up(
 
 
 def test_a_primary_that_has_come_back_is_not_given_up():
-    arbiter = Arbiter({"": 100})
+    arbiter = Arbitration({"": 100})
     arbiter.bid(NEW, bid(1))
     arbiter.bid(OLD, bid(100))
     assert not arbiter.awaited_ids() and not arbiter.give_up_inherited()
@@ -123,7 +123,7 @@ def test_a_primary_that_has_come_back_is_not_given_up():
 
 
 def test_a_backup_hears_that_there_is_no_primary_only_once_none_is_awaited():
-    arbiter = Arbiter({"": 10}, until_s=35)
+    arbiter = Arbitration({"": 10}, until_s=35)
     arbiter.bid(OLD, bid(9), highest_known=10)
     assert standing(arbiter, OLD) == (Status.ALREADY_EXISTS, 10)
     arbiter.bid(NEW, bid(10))
@@ -135,7 +135,7 @@ def test_a_backup_hears_that_there_is_no_primary_only_once_none_is_awaited():
 
 @pytest.mark.parametrize("winner", [OLD, NEW])
 def test_a_winning_bid_with_no_role_has_all_rights(winner):
-    arbiter = Arbiter()
+    arbiter = Arbitration()
     arbiter.bid(OLD, bid(1, receives_packet_ins=False))
     arbiter.bid(winner, bid(2))
     assert arbiter.receivers() == {"": winner} and not arbiter.standing(winner, 1).role.HasField("config")
@@ -143,7 +143,7 @@ def test_a_winning_bid_with_no_role_has_all_rights(winner):
 
 
 async def test_a_new_streams_bid_for_an_awaited_id_lets_its_holder_go_first():
-    switch = Mock(controllers=Controllers(arbiter := Arbiter({"": 10})))
+    switch = Mock(controllers=Controllers(arbiter := Arbitration({"": 10})))
     newcomer, request = (
         Mock(switch=switch, has_bid=False, is_replaced=asyncio.Event()),
         p4r.StreamMessageRequest(arbitration=bid(10)),

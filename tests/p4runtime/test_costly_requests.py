@@ -18,16 +18,16 @@ from tasuki.control.compiling.pipeline_configs import load_config
 from tasuki.control.http.routes.entries import _as_json
 from tasuki.control.inspection import splits, traces
 from tasuki.control.p4runtime.kinds import kind_of
-from tasuki.control.p4runtime.planning import Batch
+from tasuki.control.p4runtime.planning import WriteBatch
 from tasuki.control.p4runtime.switch import Pipelines
-from tasuki.control.tenants.entries import Reading
-from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Verb, View, items
+from tasuki.control.tenants.entries import EntriesReading
+from tasuki.entries import Contents, ContentsView, ItemKind, Schema, Space, TableEntry, Verb, items
 from tasuki.entries.contents import Columns
 from tasuki.entries.excerpts import Excerpt
 from tasuki.errors import InputError
 from tasuki.p4runtime import value_sets
-from tasuki.p4runtime.pipeline import ValueSet
-from tasuki.writes import Written
+from tasuki.p4runtime.pipeline import ValueSetInfo
+from tasuki.writes import WriteOutcome
 from tests.support.p4runtime import (
     IDS,
     INSERT,
@@ -197,9 +197,9 @@ async def test_rows_with_large_groups_are_listed_a_few_at_a_time():
     calls, schema = (p4.Call("answer", (1,)),) * 4096, selecting()[1]
     rows = (TableEntry("table", (p4.Masked(key, 0xFF),), calls=calls) for key in range(30))
     held = {items.address_of(row)[1]: items.value_of(0, items.pack(row)) for row in rows}
-    listed = [Columns(Space(Kind.ROW, "table"), list(held), list(held.values()), {})]
+    listed = [Columns(Space(ItemKind.ROW, "table"), list(held), list(held.values()), {})]
     context = SimpleNamespace(leader=SimpleNamespace(workers=SimpleNamespace(run=run_at_once)), tenant=None)
-    chunks = [chunk async for chunk in _as_json(Reading(1, 0, (schema, listed)), context)]
+    chunks = [chunk async for chunk in _as_json(EntriesReading(1, 0, (schema, listed)), context)]
     assert len(json.loads(b"".join(chunks))["table_entries"]) == 30
     assert max(map(len, chunks)) < 1 << 20
 
@@ -219,12 +219,12 @@ def test_a_controller_that_only_sends_packets_is_not_stopped_by_a_relay(switch):
 
 
 def test_the_receipt_of_a_batch_takes_little_room_for_its_errors():
-    batch = Batch(100_000, is_atomic=False)
+    batch = WriteBatch(100_000, is_atomic=False)
     for position in range(1, 100_000):
         batch.reject(position, GRPCError(Status.NOT_FOUND if position % 7 else Status.OUT_OF_RANGE, "why"))
-    progress, repeat = batch.progress(is_done=True), Batch(100_000, is_atomic=False)
+    progress, repeat = batch.progress(is_done=True), WriteBatch(100_000, is_atomic=False)
     assert len(progress) < 100_000
-    assert repeat.follow(Written(1, 1, progress=progress))
+    assert repeat.follow(WriteOutcome(1, 1, progress=progress))
     with pytest.raises(GRPCError) as first:
         batch.report()
     with pytest.raises(GRPCError) as again:
@@ -273,7 +273,7 @@ def test_a_list_that_is_too_long_is_turned_down_without_a_look_at_each_item(name
 
 
 def test_a_vast_value_set_is_turned_down_without_a_look_at_each_member():
-    vast = ValueSet(1, "vast", 1 << 30, {1: 32}, (32,), ())
+    vast = ValueSetInfo(1, "vast", 1 << 30, {1: 32}, (32,), ())
     members = [{"match": [{"field_id": 1, "exact": {"value": n.to_bytes(4)}}]} for n in range(40_000)]
     with pytest.raises(GRPCError, match="fields in all"):
         value_sets.read_members(vast, p4r.ValueSetEntry(members=members))
@@ -312,6 +312,6 @@ async def test_a_trace_that_repeats_long_names_beyond_all_use_is_turned_down(mon
         lambda *_, **_keys: api.Trace(version=1, generation=1, hops=(), drop=None, steps=(step,) * 64),
     )
     leader = SimpleNamespace(workers=SimpleNamespace(run=run_at_once), entries=AsyncMock())
-    leader.entries.read.return_value.found = Excerpt(View(Schema({}), Contents())), None
+    leader.entries.read.return_value.found = Excerpt(ContentsView(Schema({}), Contents())), None
     with pytest.raises(InputError, match="over 64 MiB"):
         await traces.trace(leader, Mock(), Mock(), "tenant")

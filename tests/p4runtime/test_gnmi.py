@@ -202,7 +202,7 @@ def test_a_switch_answers_a_compressed_read(switch):
 
 
 async def test_each_poll_finds_the_ports_afresh(monkeypatch):
-    async def note_once(ports: subscriptions.Ports) -> None:
+    async def note_once(ports: subscriptions.PortNumbers) -> None:
         ports.note(frozenset(present))
         await asyncio.Event().wait()
 

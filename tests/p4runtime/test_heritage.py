@@ -186,7 +186,7 @@ def test_a_derived_p4info_has_a_registers_sign(new_switch):
 def traced(switch, **keys) -> int:
     packet = api.TraceRequest(port=1, frame=samples.frame(a=1).hex())
     trace = switch.rig.client.trace_document(switch.name, document(switch.vni, **keys), packet)
-    return samples.out_of(p4.Outcome(2, bytes.fromhex(trace.frame)))
+    return samples.out_of(p4.PacketOutcome(2, bytes.fromhex(trace.frame)))
 
 
 def test_a_trial_starts_from_the_cells_of_a_register_that_is_only_declared(new_switch):

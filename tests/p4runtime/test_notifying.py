@@ -9,9 +9,9 @@ from finsy.proto import p4i, p4r, p4t
 
 from tasuki import p4
 from tasuki.emulator.engine.direct import DirectCounter, RowCounters
-from tasuki.entries import Contents, Kind, Schema, Space, TimedRow, View, items
+from tasuki.entries import Contents, ContentsView, ItemKind, Schema, Space, TimedRow, items
 from tasuki.p4runtime.data_types import DataType, DataTypes
-from tasuki.p4runtime.digests import Digest, DigestLists
+from tasuki.p4runtime.digests import DigestInfo, DigestLists
 from tasuki.p4runtime.idle import HitCounter, IdleWatch, WatchedRow
 from tests.emulator.engine.test_direct import count
 from tests.support.programs.large_tables import large_program
@@ -150,7 +150,7 @@ def test_all_of_a_programs_digests_share_one_limit_on_held_back_messages():
 
 @pytest.mark.parametrize("shape", ["struct", "tuple"])
 def test_plain_digests_are_encoded_as_the_protobuf_library_would(shape):
-    random, digest, messages = Random(1), Digest(1, "d", "t", DataType(shape)), []
+    random, digest, messages = Random(1), DigestInfo(1, "d", "t", DataType(shape)), []
     for _ in range(200):
         widths = tuple(random.choices([1, 9, 32, 64, 65, 1100, 3000], k=random.randrange(8)))
         values = (random.getrandbits(random.choice([0, 1, bits // 2, bits])) for bits in widths)
@@ -165,7 +165,7 @@ def test_plain_digests_are_encoded_as_the_protobuf_library_would(shape):
 def test_a_digest_has_another_layout_if_its_members_have_other_names():
     def layout(member: str) -> str:
         types = p4t.P4TypeInfo(structs={"d_t": {"members": [{"name": member}]}})
-        return Digest.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), DataTypes(types), ()).layout
+        return DigestInfo.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), DataTypes(types), ()).layout
 
     assert layout("port") == layout("port") != layout("address")
 
@@ -174,9 +174,9 @@ def test_a_short_time_out_is_read_at_every_turn_beside_many_long_ones():
     def item(key: int, timeout_s: int) -> tuple[bytes, bytes]:
         return items.item_of(p4.Entry((p4.Masked(key, 0xFFFF),), (), 0, timeout_s * SECOND_NS), 0)
 
-    space, schema, (short, _) = Space(Kind.ROW, "big"), Schema.of(large_program(1000)), item(500, 1)
+    space, schema, (short, _) = Space(ItemKind.ROW, "big"), Schema.of(large_program(1000)), item(500, 1)
     contents = Contents({space: dict(item(key, 1 if key == 500 else 3600) for key in range(1000))})
-    view, watch = View(schema, contents), IdleWatch(schema.tables["big"])
+    view, watch = ContentsView(schema, contents), IdleWatch(schema.tables["big"])
 
     def read_at(now_s: float) -> list[bytes]:
         watch.find_rows(view, now_s)
@@ -193,12 +193,15 @@ def test_a_short_time_out_is_read_at_every_turn_beside_many_long_ones():
 
 
 def test_a_row_keeps_its_time_when_only_its_member_changes():
-    schema, space = Schema.of(large_program(10)), Space(Kind.ROW, "big")
-    key, member = items.row_key((p4.Masked(1, 1),), 0), items.Source(Space(Kind.MEMBER, "profile"), b"1", 1)
+    schema, space = Schema.of(large_program(10)), Space(ItemKind.ROW, "big")
+    key, member = (
+        items.row_key((p4.Masked(1, 1),), 0),
+        items.CallSource(Space(ItemKind.MEMBER, "profile"), b"1", 1),
+    )
 
     def watched(argument: int, now_s: float) -> WatchedRow:
         body = items.Body((member,), items.pack_calls([p4.Call("show", (argument,))]), b"", SECOND_NS)
-        view = View(schema, Contents({space: {key: items.value_of(1, items.encode_body(body))}}))
+        view = ContentsView(schema, Contents({space: {key: items.value_of(1, items.encode_body(body))}}))
         watch.find_rows(view, now_s)
         (row,) = watch.next_rows(view, cohort_number=watch.due_cohorts(now_s)[0], most=1, now_s=now_s)
         assert row.written == view.timed_row("big", key)

@@ -12,7 +12,7 @@ from tasuki.control.p4runtime import numbering
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.control.persistence.conversion import Conversion
 from tasuki.control.persistence.old_strings import note_string_types
-from tasuki.p4runtime.arbitration import Arbiter
+from tasuki.p4runtime.arbitration import Arbitration
 from tasuki.p4runtime.strings import StringFields, StringType, carried_over
 from tasuki.rollout import State, version_key
 from tasuki.rollout.model.deployment_records import Version
@@ -43,7 +43,7 @@ def upgraded_switch(*key_types: str) -> SimpleNamespace:
     entries.read_each, deployment = read_each, SimpleNamespace(id="id", version=max(versions))
     state.deployments = {"id": deployment}
     leader = SimpleNamespace(state=state, change=change, entries=entries)
-    controllers = Controllers(Arbiter({}))
+    controllers = Controllers(Arbitration({}))
     return SimpleNamespace(
         leader=leader, found=deployment, deployment=deployment, controllers=controllers, config=config
     )

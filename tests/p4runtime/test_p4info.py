@@ -15,7 +15,7 @@ from tasuki.p4runtime import arrays
 from tasuki.p4runtime.data_types import DataType
 from tasuki.p4runtime.p4info import packet_out_fields, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
-from tasuki.p4runtime.pipeline import Array, load_pipeline
+from tasuki.p4runtime.pipeline import ArrayInfo, load_pipeline
 from tests.support import externs
 from tests.support.p4runtime import P4INFO, P4INFO_TEXT, PROGRAM, document
 
@@ -84,7 +84,7 @@ def test_metadata_is_a_header_whose_fields_need_not_be_whole_bytes():
 
 @pytest.mark.parametrize("written", [b"\0", b"\x7f", b"\0\x80", b"\xff", b"\x80", b"\xff\x7f", b"\xf8\0"])
 def test_a_signed_cell_is_read_back_in_the_shortest_twos_complement(written):
-    register = Array(1, "signed", 1, bits=12, cell=DataType(signed_bits=12))
+    register = ArrayInfo(1, "signed", 1, bits=12, cell=DataType(signed_bits=12))
     cell = arrays.read_value(register, p4r.RegisterEntry(data={"bitstring": written}).data)
     assert 0 <= cell < 1 << 12
     assert arrays.write_value(register, cell).bitstring == written

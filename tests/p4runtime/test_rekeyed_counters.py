@@ -5,7 +5,7 @@ import json
 import pytest
 from finsy.proto import p4r
 
-from tasuki.client.changes import Change, changes_between, changes_from_live
+from tasuki.client.changes import DiffLine, changes_between, changes_from_live
 from tasuki.control.compiling.key_changes import inherit_key_changes
 from tasuki.errors import InputError
 from tasuki.p4.rekeying import MOST_REMEMBERED_KEYS
@@ -144,6 +144,6 @@ def test_edits_cannot_make_a_tables_key_changes_grow_without_end():
 def test_a_version_whose_keys_have_changed_can_be_compared_with_others(new_switch):
     switch = new_switch(**keyed_by(HIGH, LOW))
     switch.deploy(**keyed_by(LOW, HIGH))
-    client, other_keys = switch.rig.client, Change("~", "table ingress.hosts", "keys")
+    client, other_keys = switch.rig.client, DiffLine("~", "table ingress.hosts", "keys")
     assert other_keys in changes_between(client, switch.name, 1, 2)
     assert other_keys in changes_from_live(client, switch.name, document(switch.vni, **keyed_by(HIGH, LOW)))

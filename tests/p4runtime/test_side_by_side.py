@@ -19,15 +19,15 @@ from tasuki import p4
 from tasuki.control.inspection import registers
 from tasuki.control.p4runtime import batches, framing, notifying, planning
 from tasuki.control.p4runtime.gathering import Fetched, Gatherer
-from tasuki.control.p4runtime.kinds import Plan
-from tasuki.control.p4runtime.outbox import Outbox
+from tasuki.control.p4runtime.kinds import UpdatePlan
+from tasuki.control.p4runtime.outbox import StreamOutbox
 from tasuki.control.p4runtime.switch import Controllers
-from tasuki.entries import Contents, Kind, Schema, Space, View, items
+from tasuki.entries import Contents, ContentsView, ItemKind, Schema, Space, items
 from tasuki.errors import NotFoundError
-from tasuki.forwarding.controller_queue import Batch, Message
+from tasuki.forwarding.controller_queue import ListenerBatch, Message
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.data_types import DataType
-from tasuki.p4runtime.digests import Digest
+from tasuki.p4runtime.digests import DigestInfo
 from tasuki.p4runtime.hits import Hits
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.p4info import read_p4info
@@ -279,13 +279,13 @@ async def write_cells(writes: list[registers.RegisterWrite], taken: list[str]) -
     async def note_progress(*_, leaves_cells=False):
         taken.append("begun" if leaves_cells else "done")
 
-    batch = planning.Batch(len(writes), is_atomic=False)
-    batch.plans = {at: Plan(register=write) for at, write in enumerate(writes)}
+    batch = planning.WriteBatch(len(writes), is_atomic=False)
+    batch.plans = {at: UpdatePlan(register=write) for at, write in enumerate(writes)}
     entries = Mock(earlier_answer=AsyncMock(return_value=None), note_progress=note_progress)
     basis = Mock()
     switch = Mock(controllers=Controllers(), wait_for_what_was_cut_short=AsyncMock(), age_s=0)
     switch.leader.entries, switch.leader.state.target.return_value = entries, basis.release
-    planner = planning.Planner(switch, p4r.WriteRequest(), framing.Parts(p4r.Update, []), basis)
+    planner = planning.WritePlanner(switch, p4r.WriteRequest(), framing.Parts(p4r.Update, []), basis)
     planner.plan = AsyncMock(return_value=batch)
     await batches._write_once(planner, Write((), repeatable=Repeatable("key", "request")), None)
 
@@ -329,7 +329,7 @@ async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, 
     signature = p4.TableSignature("timed", keys, {}, 100, False, False, False, False, has_idle_timeouts=True)
     value = items.value_of(0, items.encode_body(items.Body((), (), metadata, idle_timeout_ns=1)))
     rows = {items.row_key([p4.Masked(key, 0xFF)] * key_count, 0): value for key in range(100)}
-    view = View(Schema({"timed": signature}), Contents({Space(Kind.ROW, "timed"): rows}))
+    view = ContentsView(Schema({"timed": signature}), Contents({Space(ItemKind.ROW, "timed"): rows}))
     switch = Mock(look=lambda pick: asyncio.sleep(0, pick(view)), hosts_in=lambda *_: [("leaf", "segment")])
     switch.leader.state.generations_of.return_value = [Mock(number=1)]
     switch.leader.state.release.return_value.build.counter_epoch = 0
@@ -353,7 +353,7 @@ async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(mo
         return p4r.StreamMessageResponse(idle_timeout_notification={"table_entry": entries})
 
     monkeypatch.setattr(notifying, "_notification", notification)
-    deaf = Outbox(lambda: None)
+    deaf = StreamOutbox(lambda: None)
     await sweep_a_hundred_rows(key_count=1, metadata=bytes(60_000), sweeps=2, offer=deaf.offer)
     assert 0 < sum(entry.response.ByteSize() for entry in deaf._entries) < 2 << 20
 
@@ -368,7 +368,7 @@ async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
         offered.extend(parts[0][0])
 
     turns, offered, config = [], [], p4.DigestConfig(max_timeout_ns=1, max_list_size=100)
-    pipeline = SimpleNamespace(digests={1: Digest(1, "wide", "table", DataType("struct"))}, strings=None)
+    pipeline = SimpleNamespace(digests={1: DigestInfo(1, "wide", "table", DataType("struct"))}, strings=None)
     switch = SimpleNamespace(
         controllers=Controllers(),
         translator=Mock(),
@@ -380,6 +380,8 @@ async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
     monkeypatch.setattr("tasuki.control.p4runtime.gathering.MOST_DIGESTS_PER_S", math.inf)
     wide = [Message("table", Origin(), bytes([first]) * 8000, widths=(8,) * 1000) for first in range(100)]
     other = asyncio.create_task(other_work())
-    await Gatherer(switch, SimpleNamespace(deliver=deliver)).take(Fetched(), Batch("", [*enumerate(wide, 1)]))
+    await Gatherer(switch, SimpleNamespace(deliver=deliver)).take(
+        Fetched(), ListenerBatch("", [*enumerate(wide, 1)])
+    )
     other.cancel()
     assert len(offered[0].digest.data) == 100 and len(turns) > 3 + 5

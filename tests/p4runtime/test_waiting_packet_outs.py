@@ -13,7 +13,7 @@ from finsy.proto import p4r
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
-from tasuki.control.p4runtime.outbox import Outbox
+from tasuki.control.p4runtime.outbox import StreamOutbox
 from tasuki.control.p4runtime.packet_outs import PacketOuts
 from tasuki.rollout.counts.packet_outs import senders
 from tests.p4runtime.test_leader_changes import deployed
@@ -156,7 +156,7 @@ async def test_packet_outs_are_counted_in_the_store_while_their_first_offer_has_
     leader = SimpleNamespace(change=stored.put, fleet=SimpleNamespace(waiting_packet_outs={}))
     controllers, found = SimpleNamespace(next_packet_outs={}), SimpleNamespace(id="app")
     switch = SimpleNamespace(leader=leader, controllers=controllers, found=found)
-    stream = Unanswered(switch, Outbox(lambda: None), lambda _: None)
+    stream = Unanswered(switch, StreamOutbox(lambda: None), lambda _: None)
     stream.begin(SimpleNamespace(metadata={}))
     for sent in (1, 2, 3):
         await stream.take(p4r.PacketOut(), "")

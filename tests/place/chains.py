@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from tasuki.fabric import Demand, Endpoint, Fabric, Link, Needs, Port, Service, Switch, TableNeed
-from tasuki.forwarding import Deliver, Hop, Ingress, Register, Run
+from tasuki.forwarding import Deliver, Ingress, NextHop, Register, Run
 from tasuki.place import Chain, ChainSegment, Network, Occupancy, Outage, Placement, gate, place, route
 from tasuki.workload import RMT
 
@@ -97,8 +97,8 @@ def check_graph(fabric, routing):
     onward = {}
     for node, entries in routing.entries.items():
         for number, entry in enumerate(entries):
-            onward[Hop(node, number)] = {hop for group in entry.groups.values() for hop in group}
-            for hop in onward[Hop(node, number)]:
+            onward[NextHop(node, number)] = {hop for group in entry.groups.values() for hop in group}
+            for hop in onward[NextHop(node, number)]:
                 assert hop.node in fabric.neighbours[node]
                 assert node in fabric.switches or isinstance(entry.action, Ingress) or entry.watched
                 senders[hop].append(node)

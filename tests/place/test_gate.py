@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.fabric import Layout, StageUse
+from tasuki.fabric import StageLayout, StageUse
 from tasuki.place import Occupancy, Route, gate
 from tasuki.workload import RMT, clos
 from tests.place.chains import WHOLE, chain_of, graph_fabric, hosts_of, placed, segment
@@ -29,7 +29,7 @@ def codes(chain=CHAIN, placement=PLACEMENT, occupancy=None, fabric=FABRIC, servi
         (
             {
                 "copies": (
-                    (replace(FIRST[0], layout=Layout({"a-table": ((0, 80, 0),)}, {})), FIRST[1]),
+                    (replace(FIRST[0], layout=StageLayout({"a-table": ((0, 80, 0),)}, {})), FIRST[1]),
                     SECOND,
                 )
             },
@@ -38,7 +38,7 @@ def codes(chain=CHAIN, placement=PLACEMENT, occupancy=None, fabric=FABRIC, servi
         (
             {
                 "copies": (
-                    (replace(FIRST[0], layout=Layout({"a-table": ((0, 600, 0),)}, {})), FIRST[1]),
+                    (replace(FIRST[0], layout=StageLayout({"a-table": ((0, 600, 0),)}, {})), FIRST[1]),
                     SECOND,
                 )
             },

@@ -7,7 +7,7 @@ from itertools import combinations
 import pytest
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
-from tasuki.forwarding.entries import Hop
+from tasuki.forwarding.entries import NextHop
 from tasuki.place import Chain, Network, Occupancy, Outage, PacketGraph, Routing, route
 from tests.simulator import tenants
 
@@ -21,7 +21,7 @@ def drawn(seed: int) -> tuple[Chain, Routing, list[str]]:
     return chain, routing, sorted(routing.lasting & fabric.switches.keys())
 
 
-def has_a_way(routing: Routing, at: Hop, away: set[str]) -> bool:
+def has_a_way(routing: Routing, at: NextHop, away: set[str]) -> bool:
     groups = [
         hops for n, hops in routing.entries[at.node][at.entry].groups.items() if hops and n != TO_STANDBY
     ]
@@ -35,7 +35,7 @@ def load_without(chain: Chain, routing: Routing, away: set[str]) -> Counter[tupl
         for index, entry in enumerate(routing.entries[rack]):
             if not (isinstance(entry.action, Ingress) and entry.action.port == row.from_port):
                 continue
-            if not has_a_way(routing, Hop(rack, index), away):
+            if not has_a_way(routing, NextHop(rack, index), away):
                 return None
             for group, share in enumerate(entry.action.shares):
                 node, hops = rack, entry.groups[group]

@@ -10,10 +10,10 @@ from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import Cells
 from tasuki.fabric import Demand
 from tasuki.forwarding import TICK_S, Register
-from tasuki.forwarding.messages import Update, Writes
+from tasuki.forwarding.messages import CellsUpdate, CellWrites
 from tasuki.forwarding.terms import Stamp
 from tasuki.place.routes.registers import writes_mbps
-from tasuki.place.routes.traffic import Traffic
+from tasuki.place.routes.traffic import TrafficMatrix
 from tests.place.chains import chain_of, segment
 
 
@@ -25,8 +25,11 @@ def sent_mbps(register, pps):
         changed = random.sample(range(register.size), min(writes_per_tick, register.size))
         cells.apply(b"".join(index.to_bytes(cells.record_bytes, "little") for index in changed))
         stamp = Stamp(1 << 30, 2, tick << 20)
-        message = Writes(
-            9999, 1 << 30, False, (Update(register.id, stamp, stamp, cells.take_changes(), (), bytes(16)),)
+        message = CellWrites(
+            9999,
+            1 << 30,
+            False,
+            (CellsUpdate(register.id, stamp, stamp, cells.take_changes(), (), bytes(16)),),
         )
         sent_bytes += frames.encode([message])[1]
     return sent_bytes * 8e-6
@@ -40,7 +43,7 @@ def test_the_reservation_covers_the_writes(pps, size, writes_per_packet):
     stateful = replace(segment("s"), registers=(register,))
     chain = chain_of([stateful], ["east", "west"])
     chain = replace(chain, service=replace(chain.service, demand=(Demand(1, 2, pps, 64),)))
-    assert 1 <= writes_mbps(stateful, Traffic(chain)) / sent_mbps(register, pps) < 1.5
+    assert 1 <= writes_mbps(stateful, TrafficMatrix(chain)) / sent_mbps(register, pps) < 1.5
 
 
 def test_a_packets_writes_add_up_over_tables_but_not_over_one_tables_actions():
@@ -50,5 +53,5 @@ def test_a_packets_writes_add_up_over_tables_but_not_over_one_tables_actions():
         return p4.Table(name, (), actions, p4.Call(actions[0].name), None)
 
     tables = {"first": table("first", 1, 3), "second": table("second", 2)}
-    program = p4.Program({}, p4.Parser("start", {}), p4.Pipeline("first", tables), p4.Pipeline(), ())
+    program = p4.Program({}, p4.Parser("start", {}), p4.ControlFlow("first", tables), p4.ControlFlow(), ())
     assert (p4.most_writes(program, "sketch"), p4.most_writes(program, "other")) == (5, 0)

@@ -9,7 +9,7 @@ from tasuki.rollout import AdminState
 from tasuki.rollout.draining import patience
 from tasuki.rollout.hardware import changes, outages
 from tasuki.rollout.hardware import machines as supervisors
-from tasuki.rollout.model.records import Home, Machine
+from tasuki.rollout.model.records import HomeRecord, MachineRecord
 from tasuki.rollout.operations import deadlines
 from tasuki.rollout.operations.forecast import forecast_drain
 from tasuki.rollout.view import giving_up
@@ -37,7 +37,7 @@ class TwoMachines(Moving):
     def __init__(self, *lost: str) -> None:
         super().__init__(machines("wxyz"))
         self.lost = set(lost) or nodes_of(self, "z")
-        self.homes = {node: Home("m1" if node in self.lost else "m0", 1) for node in self.homes}
+        self.homes = {node: HomeRecord("m1" if node in self.lost else "m0", 1) for node in self.homes}
         self.new_leader()
         self.deploy("a", "x", racks=(0, 1))
 
@@ -139,8 +139,10 @@ def test_a_machine_that_is_off_gives_a_borrowed_turn_back():
     cluster.lose_m1()
     cluster.say_that_m1_is_off()
     draft = cluster.situation.draft()
-    draft.state.machines["m0"] = Machine(THIS_SOFTWARE, outdated={"controller-0": "boot"}, has_turn=True)
-    draft.state.machines["m1"] = Machine(
+    draft.state.machines["m0"] = MachineRecord(
+        THIS_SOFTWARE, outdated={"controller-0": "boot"}, has_turn=True
+    )
+    draft.state.machines["m1"] = MachineRecord(
         THIS_SOFTWARE, outdated={"controller-1": "boot"}, has_borrowed_turn=True
     )
     supervisors.advance(draft)

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.control.views import deployments as views
-from tasuki.control.views.capacity import Holdings
+from tasuki.control.views.capacity import TenantHoldings
 from tasuki.fabric import Endpoint
 from tasuki.rollout import Receipt, Stage, maintenance_progress, packet_counts
 from tasuki.rollout.hardware import changes
@@ -144,13 +144,13 @@ def test_capacity_names_a_machine_that_has_come_to_hold_every_copy(copies):
     cluster.move(["n"])
     cluster.until(lambda: cluster.stored.topology and not cluster.stored.topology.move)
     cluster.settle()
-    losses = Holdings.of(cluster.situation).report().losses
+    losses = TenantHoldings.of(cluster.situation).report().losses
     assert [loss.name for loss in losses if loss.kind == "machine" and loss.stopped] == ["m1"]
 
 
 def test_hosts_are_shown_a_raised_mtu_only_once_the_racks_have_it():
     def has_ended() -> bool:
-        counts = views.Counts(packet_counts(cluster.stored), cluster.situation.counted)
+        counts = views.DeploymentCounts(packet_counts(cluster.stored), cluster.situation.counted)
         shown = views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes
         routes = cluster.wiring.processes[min(cluster.fabric.endpoints)].routes.values()
         assert shown <= max(each.tenant_mtu_bytes for each in routes)
@@ -172,7 +172,7 @@ def test_a_raised_mtu_is_not_shown_while_a_cut_off_rack_serves_with_the_old_one(
     idle(cluster, 15)
 
     def shown_bytes() -> int:
-        counts = views.Counts(packet_counts(cluster.stored), cluster.situation.counted)
+        counts = views.DeploymentCounts(packet_counts(cluster.stored), cluster.situation.counted)
         return views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes
 
     old_bytes = shown_bytes()

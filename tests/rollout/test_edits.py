@@ -5,7 +5,7 @@ import random
 import pytest
 
 from tasuki.errors import ConflictError
-from tasuki.forwarding import Batch
+from tasuki.forwarding import PacketBatch
 from tasuki.rollout import AdminState, Damage, Tenant, hosts_of, packet_counts, waiting_for
 from tasuki.rollout.wishes import intent, tenancy
 from tests.rollout.scenario import Scenario, small_clos
@@ -185,7 +185,7 @@ def test_a_killed_endpoint_does_not_hide_what_a_switch_lost():
     for _ in range(8):
         cluster.tick(send)
     unread = [session.queues[owner] for session in cluster.wiring.processes[owner].sessions.values()]
-    while not any(isinstance(item, Batch) for queue in unread for item in queue):
+    while not any(isinstance(item, PacketBatch) for queue in unread for item in queue):
         cluster.tick(send)
     for name in (owner, port.endpoint):
         cluster.wiring.kill(name)

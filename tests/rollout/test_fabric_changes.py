@@ -9,9 +9,9 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, CallJob, RouteBatch, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines, restarts
-from tasuki.rollout.model.records import RESTART, Machine, Step, unpack
+from tasuki.rollout.model.records import RESTART, ChangeStep, MachineRecord, unpack
 from tasuki.rollout.operations import deadlines, trial
-from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.operations.trial import ChangeVerdict
 from tasuki.rollout.routing import custody
 from tasuki.rollout.view.jobs import run_here
 from tasuki.rollout.wishes import intent
@@ -31,13 +31,13 @@ class Refit(Scenario, RefittingWorld):
     def until(self, reached, within_s: float = 60) -> None:
         super().until(lambda: self.leader and reached(), within_s)
 
-    def ask_for(self, wanted: Fabric) -> Verdict:
+    def ask_for(self, wanted: Fabric) -> ChangeVerdict:
         self.until(lambda: True)
         leader, ticket = self.leader, self.apply(wanted)
         self.until(lambda: ticket in leader.answers)
         return leader.answers[ticket]
 
-    def change_to(self, wanted: Fabric) -> Verdict:
+    def change_to(self, wanted: Fabric) -> ChangeVerdict:
         verdict = self.ask_for(wanted)
         assert not verdict.reasons
         self.until(lambda: self.fabric == wanted and not self.leader.state.topology.change)
@@ -204,7 +204,7 @@ def test_a_change_is_undone_by_applying_the_present_fabric_and_no_third_one_gets
     wanted = without(small_clos(racks=1, spines=4), min(cluster.holders("a")))
     assert not cluster.ask_for(wanted).reasons
     cluster.until(lambda: cluster.fabric != first)
-    assert cluster.leader.state.topology.change.step is Step.MOVING
+    assert cluster.leader.state.topology.change.step is ChangeStep.MOVING
     assert isinstance(cluster.ask_for(small_clos(racks=1)), ConflictError)
     cluster.change_to(first)
     cluster.expect_nothing_lost()
@@ -245,7 +245,9 @@ def test_an_upgrade_ends_no_switch_whose_cells_their_next_holder_has_not_confirm
 def test_an_upgrade_restarts_a_deployments_racks_one_at_a_time_and_not_in_a_flip():
     def ordered(situation) -> set[str]:
         boots = {rack: situation.state.node(rack).boot for rack in racks}
-        restarts.restart_racks(situation, Machine(THIS_SOFTWARE, outdated=boots, changed_s=situation.now_s))
+        restarts.restart_racks(
+            situation, MachineRecord(THIS_SOFTWARE, outdated=boots, changed_s=situation.now_s)
+        )
         return set(situation.state.nodes.restarting)
 
     cluster = Refit(small_clos())
@@ -267,7 +269,7 @@ def test_an_upgrade_waits_for_a_rack_that_buffers_packets_and_says_so():
         switch.paused = True
     cluster.wait(5)
     situation = cluster.situation.draft()
-    machine = Machine(THIS_SOFTWARE, outdated={rack: situation.state.node(rack).boot}, has_turn=True)
+    machine = MachineRecord(THIS_SOFTWARE, outdated={rack: situation.state.node(rack).boot}, has_turn=True)
     situation.state.machines["m0"] = machine
     restarts.restart_racks(situation, machine)
     assert not situation.state.nodes.restarting
@@ -469,12 +471,14 @@ def test_a_blocked_change_holds_up_no_restart_of_the_control_plane():
     cluster.wait(5)
     outdated = {"pod0-agg0": cluster.leader.state.node("pod0-agg0").boot}
 
-    cluster.change(machines.hear, "z", machines.Report(THIS_SOFTWARE, 0, outdated | {"store-0": "old"}))
+    cluster.change(
+        machines.hear, "z", machines.SupervisorReport(THIS_SOFTWARE, 0, outdated | {"store-0": "old"})
+    )
     cluster.wait(2)
-    assert cluster.leader.state.topology.change.step is Step.MOVING
+    assert cluster.leader.state.topology.change.step is ChangeStep.MOVING
     assert machines.orders(cluster.situation, "z") == {"store-0": "old"}
     assert not restarts.due(cluster.situation)
-    cluster.change(machines.hear, "z", machines.Report(THIS_SOFTWARE, 0, outdated))
+    cluster.change(machines.hear, "z", machines.SupervisorReport(THIS_SOFTWARE, 0, outdated))
     cluster.until(lambda: not cluster.leader.state.machines["z"].has_turn, within_s=2)
 
 
@@ -486,8 +490,8 @@ def test_a_switch_that_cannot_be_drained_holds_up_no_restart_of_the_control_plan
     situation = Refit(small_clos(racks=1, spines=1)).situation.draft()
     known, switch = situation.state.machines, {"pod0-agg0": "old"}
     known.clear()
-    known["a"] = Machine(THIS_SOFTWARE, 0, switch | {"store-0": "old"}, is_upgrading, has_turn=True)
-    known["b"] = Machine(THIS_SOFTWARE, 0, {"store-1": "old"}, is_upgrading)
+    known["a"] = MachineRecord(THIS_SOFTWARE, 0, switch | {"store-0": "old"}, is_upgrading, has_turn=True)
+    known["b"] = MachineRecord(THIS_SOFTWARE, 0, {"store-1": "old"}, is_upgrading)
     assert ordered() == [set() if is_upgrading else {"store-0"}, set()]
     known["a"] = replace(known["a"], outdated=switch)
     machines.advance(situation)

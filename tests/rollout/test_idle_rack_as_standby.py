@@ -8,7 +8,7 @@ import pytest
 from tasuki.forwarding.terms import ReplicaSet
 from tasuki.rollout import Totals
 from tasuki.rollout.hardware import moves
-from tasuki.rollout.model.records import Home
+from tasuki.rollout.model.records import HomeRecord
 from tasuki.rollout.routing import custody
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
@@ -32,7 +32,7 @@ def counting(
     machines = {node: "m1" if node in elsewhere else "m0" for node in made.neighbours}
     cluster = world(made.on_machines(machines))
     if isinstance(cluster, Moving):  # It has drawn its own machines.
-        cluster.homes = {node: Home(machine, 1) for node, machine in machines.items()}
+        cluster.homes = {node: HomeRecord(machine, 1) for node, machine in machines.items()}
         cluster.leader = cluster.leader_type(cluster)
         cluster.settle()
     cluster.deploy("a", "X", blocks=1, pps=1)

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.packets import EXCESS, MARKER, record, split_records
 from tasuki.rollout import packet_counts
@@ -67,7 +67,7 @@ def test_what_a_restarted_rack_has_kept_is_excess_only_beyond_its_ports_demand()
 
     def take_and_note(*arguments):
         taken = take(*arguments)
-        for batch in (each for each in taken if isinstance(each, Batch)):
+        for batch in (each for each in taken if isinstance(each, PacketBatch)):
             marks.extend(bool(tag & EXCESS) for tag, _ in split_records(batch.records) if tag != MARKER)
         return taken
 

@@ -8,10 +8,10 @@ from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.rollout import (
     DEFAULT_POLICY,
-    Caller,
     Compiled,
     Proposal,
     Receipt,
+    Requester,
     Submission,
     maintenance_progress,
     reconciler,
@@ -44,7 +44,7 @@ class FewLarge(Scenario):
 
     def dry_run(self, name, build):
         document = self.new_document(name, build)
-        submission = Submission(name, build.chain.service, document, Caller("tenant"), name)
+        submission = Submission(name, build.chain.service, document, Requester("tenant"), name)
         return self.answer(self.leader.ask(reconciler.DryRun(submission)))
 
     def release(self, name):

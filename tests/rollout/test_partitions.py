@@ -136,7 +136,7 @@ def test_the_status_shows_the_mtu_that_every_version_which_may_serve_takes():
     cluster.answer(cluster.send_version("a", replace(build, chain=replace(build.chain, metadata_bytes=2))))
 
     def shown_mtu_bytes() -> int:
-        counts = views.Counts({}, cluster.situation.counted)
+        counts = views.DeploymentCounts({}, cluster.situation.counted)
         return views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes
 
     assert shown_mtu_bytes() == cluster.fabric.mtu_bytes - 4

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.rollout.draining import boarding
 from tasuki.rollout.hardware import machines
-from tasuki.rollout.model.records import Machine
+from tasuki.rollout.model.records import MachineRecord
 from tasuki.rollout.view.jobs import run_here
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
@@ -138,7 +138,7 @@ def test_an_edit_beside_a_rack_that_is_out_of_reach_reorders_no_flow(places):
 
 def upgrade(cluster: Scenario, rack: str) -> None:
     outdated = {rack: cluster.wiring.processes[rack].boot}
-    cluster.change(machines.hear, "m", machines.Report(THIS_SOFTWARE, 0, outdated, True, {}))
+    cluster.change(machines.hear, "m", machines.SupervisorReport(THIS_SOFTWARE, 0, outdated, True, {}))
 
 
 def test_an_upgrade_restarts_no_rack_amid_a_flip_however_long_that_takes():
@@ -200,6 +200,8 @@ def test_rides_keep_a_rack_waiting_only_for_a_while():
     switch, situation = role(cluster, "relay"), cluster.situation.draft()
     outdated = {rack: situation.state.node(rack).boot for rack in cluster.fabric.endpoints}
     for waited_s, may_ride in ((1, True), (cluster.policy.settle_after_restarts_s + 1, False)):
-        machine = Machine(THIS_SOFTWARE, outdated=outdated, has_turn=True, changed_s=cluster.now_s - waited_s)
+        machine = MachineRecord(
+            THIS_SOFTWARE, outdated=outdated, has_turn=True, changed_s=cluster.now_s - waited_s
+        )
         situation.state.machines["m"] = machine
         assert bool(run_here(boarding.riders(situation, [switch]), cluster.network)) == may_ride

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import AdminState, Caller, Compiled, Reconciler, State, Submission, reconciler
+from tasuki.rollout import AdminState, Compiled, Reconciler, Requester, State, Submission, reconciler
 from tasuki.rollout.model.lifecycle import Cause, next_state
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
@@ -32,7 +32,9 @@ def leading(cluster: Scenario, state: State) -> tuple[Reconciler, list]:
 
 
 def deleting(ticket: int, name: str) -> reconciler.Asked:
-    return reconciler.Asked(ticket, reconciler.Change(partial(intent.delete, name=name, author="tenant")))
+    return reconciler.Asked(
+        ticket, reconciler.ChangeIntent(partial(intent.delete, name=name, author="tenant"))
+    )
 
 
 def test_requests_that_wait_together_share_one_save_and_are_answered_only_after_it():
@@ -53,7 +55,7 @@ def test_a_version_is_placed_while_its_blobs_are_saved_and_is_not_stored_before_
     cluster = Scenario()
     machine, _ = leading(cluster, cluster.leader.state)
     build, now_s = cluster.build("a", "x"), cluster.now_s
-    request = reconciler.Submit(Submission("a", build.chain.service, "document", Caller("tenant"), "a"))
+    request = reconciler.Submit(Submission("a", build.chain.service, "document", Requester("tenant"), "a"))
     [merging] = outputs_of(machine, reconciler.Asked(1, request), now_s=now_s)
     outputs_of(machine, reconciler.Done(1, merging.job.run(cluster.network)), now_s=now_s)
     saving, placing = outputs_of(machine, reconciler.Done(1, Compiled(build, {"d": b""})), now_s=now_s)

@@ -3,7 +3,7 @@
 import string
 from dataclasses import replace
 
-from tasuki.fabric import Layout, Needs, Refusal, TableNeed
+from tasuki.fabric import Needs, Refusal, StageLayout, TableNeed
 from tasuki.rollout import Build, Receipt
 from tasuki.rollout.wishes.layouts import lay_out_again
 from tests.rollout.scenario import Scenario, small_clos
@@ -23,7 +23,7 @@ def with_the_first_stage_full() -> Scenario:
         build = with_one_table(world, name, 10) if name == "a" else world.build(name, "x", blocks=9, pps=1)
         placement = world.propose(name, build, frozenset(switches) - set(pair))
         if name == "a":
-            in_one_stage = Layout({"a": ((0, 10, 0),)}, {})
+            in_one_stage = StageLayout({"a": ((0, 10, 0),)}, {})
             copies = tuple(replace(copy, layout=in_one_stage) for copy in placement.copies[0])
             placement = replace(placement, copies=(copies,))
         world.acknowledge(name, build, placement)
@@ -46,4 +46,6 @@ def test_layouts_that_would_overfill_a_stage_or_starve_a_table_are_not_stored():
     world = with_the_first_stage_full()
     switch = min(world.leader.state.target(world.deployment("b")).switches)
     for tables in ({"a": ((0, 11, 0),), "b": ((1, 9, 0),)}, {"a": ((0, 8, 0),), "b": ((1, 9, 0),)}):
-        assert isinstance(lay_out_again({switch: {"b:x0": Layout(tables, {})}}, world.situation), Refusal)
+        assert isinstance(
+            lay_out_again({switch: {"b:x0": StageLayout(tables, {})}}, world.situation), Refusal
+        )

@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.errors import UnavailableError
 from tasuki.rollout import TABLES, AdminState, State
-from tasuki.rollout.model.records import MOVE, RESTART, Machine, OperatorToken
+from tasuki.rollout.model.records import MOVE, RESTART, MachineRecord, OperatorToken
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations import restoring
 from tasuki.rollout.operations.restore_sources import SOURCES
@@ -141,7 +141,7 @@ def test_a_backup_gives_no_port_to_a_rack_in_a_wave():
 def test_machines_stay_known_and_a_backups_orders_do_not_return(is_same_store):
     fabric = small_clos()
     fabric = fabric.on_machines(dict.fromkeys(fabric.neighbours, "dead"))
-    idle_machine, backup, latest = Machine(THIS_SOFTWARE), State(), State(serial=1)
+    idle_machine, backup, latest = MachineRecord(THIS_SOFTWARE), State(), State(serial=1)
     busy = replace(idle_machine, outdated={"controller-0": "boot"}, has_turn=True)
     backup.machines = {"dead": busy, "removed": idle_machine, "alive": idle_machine}
     backup.maintenance = dict.fromkeys((MOVE, RESTART), Maintenance((min(fabric.switches),), False, 0.0))

@@ -7,7 +7,7 @@ from tasuki.fabric import Refusal
 from tasuki.place import Occupancy
 from tasuki.rollout import AdminState, Receipt, maintenance_progress, reconciler
 from tasuki.rollout.admitting.place_jobs import place_job
-from tasuki.rollout.admitting.submissions import Caller, Proposal, Submission
+from tasuki.rollout.admitting.submissions import Proposal, Requester, Submission
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
@@ -55,7 +55,9 @@ def test_a_dry_run_answers_for_the_fabric_at_rest():
     cluster = three_hosts()
     cluster.submit("a", "y", blocks=9, copies=1)
     build = cluster.build("b", "x", blocks=9)
-    submission = Submission("b", build.chain.service, cluster.new_document("b", build), Caller("tenant"), "b")
+    submission = Submission(
+        "b", build.chain.service, cluster.new_document("b", build), Requester("tenant"), "b"
+    )
     assert isinstance(cluster.answer(cluster.leader.ask(reconciler.DryRun(submission))), Proposal)
 
 

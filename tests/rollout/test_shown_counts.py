@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tasuki.control.views import Counts, PacketCounts, drops
+from tasuki.control.views import DeploymentCounts, PacketCounts, drops
 from tasuki.forwarding import NodeMachine
 from tasuki.rollout import RouteBatch, Situation
 from tests.rollout.scenario import Scenario, small_clos
@@ -18,7 +18,7 @@ def shown(cluster: Scenario) -> Counter[str]:
 
 
 def stale_counts_s(situation: Situation, deployment: str) -> float | None:
-    return Counts({}, situation.counted).ages(situation, deployment)["stale_counts_s"]
+    return DeploymentCounts({}, situation.counted).ages(situation, deployment)["stale_counts_s"]
 
 
 def restart_the_racks(cluster: Scenario) -> None:
@@ -249,14 +249,14 @@ def test_counts_are_dated_by_a_racks_last_report_and_not_by_when_it_was_missed()
 
 def test_drops_say_that_they_are_stale_as_a_status_does():
     cluster, _ = new_leader_with_a_rack_long_unheard()
-    counts = Counts({name: Counter(too_big=1) for name in "ab"}, cluster.situation.counted)
+    counts = DeploymentCounts({name: Counter(too_big=1) for name in "ab"}, cluster.situation.counted)
     rows = drops(cluster.situation, counts, None)
     assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False, None: True}
 
 
 def test_drops_say_that_they_are_stale_where_no_drop_is_known_yet():
     situation = new_leader_with_a_rack_long_unheard()[0].situation
-    rows = drops(situation, Counts({}, situation.counted), None)
+    rows = drops(situation, DeploymentCounts({}, situation.counted), None)
     assert {(row.deployment, row.packets) for row in rows if row.stale_counts_s >= 19} == {
         ("a", 0),
         (None, 0),

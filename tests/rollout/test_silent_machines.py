@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.forwarding import Batch
+from tasuki.forwarding import PacketBatch
 from tasuki.rollout import AdminState, SituationJob, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.draining import rehearsal
@@ -297,7 +297,7 @@ def packets_on_links(cluster: Scenario) -> int:
         for name, process in cluster.wiring.processes.items()
         for session in process.sessions.values()
     )
-    return sum(item.packets for queue in queues for item in queue if isinstance(item, Batch))
+    return sum(item.packets for queue in queues for item in queue if isinstance(item, PacketBatch))
 
 
 def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_on_another_switch():

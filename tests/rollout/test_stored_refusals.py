@@ -13,7 +13,7 @@ from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.rollout.wishes import repeats
 from tasuki.writes import DeploymentWrites, Rates
 from tasuki.writes.deployment import KEPT_RECEIPTS
-from tasuki.writes.log import Receipt, Stored
+from tasuki.writes.log import StoredWrites, WriteReceipt
 
 
 def refuse(state: State, author: str, key: str) -> State:
@@ -33,8 +33,8 @@ def test_a_flood_of_refusals_displaces_only_its_authors_oldest_refusals():
 
 
 def test_the_receipts_of_rejected_writes_that_a_leader_inherits_are_forgotten_after_a_minute():
-    receipts = {str(number): Receipt("request", 1, 0, {}) for number in range(1000)}
-    writes = DeploymentWrites("app", Stored(receipts=receipts))
+    receipts = {str(number): WriteReceipt("request", 1, 0, {}) for number in range(1000)}
+    writes = DeploymentWrites("app", StoredWrites(receipts=receipts))
     for now_s, kept in ((100, 1000), (159, 1000), (161, KEPT_RECEIPTS)):
         writes.forget_old_notes(now_s)
         assert len(writes.receipt_keys()) == kept

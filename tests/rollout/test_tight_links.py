@@ -5,7 +5,7 @@ import math
 import pytest
 
 from tasuki.place import Occupancy
-from tasuki.place.placing import Claim, Effort, Site, search
+from tasuki.place.placing import Claim, PlacingEffort, Site, search
 from tasuki.rollout import packet_counts
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
@@ -156,7 +156,7 @@ def test_two_spares_that_a_failure_has_delayed_do_not_wait_for_each_others_switc
     leaving = frozenset((each.id, spare) for each in build.chain.segments for spare in spares)
     claim = Claim(Occupancy(), leaving)
     site = Site(cluster.network, build.chain, Occupancy(pinned=spares), serving=serving, claim=claim)
-    placement = search(site, 0, Effort(math.inf))
+    placement = search(site, 0, PlacingEffort(math.inf))
     for spare in sorted(spares):
         cluster.wiring.kill(spare)
     cluster.acknowledge("a", build, placement)

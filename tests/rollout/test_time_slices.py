@@ -112,7 +112,7 @@ def test_a_request_whose_time_runs_out_in_the_middle_of_a_round_is_not_applied()
         return situation.state
 
     for ticket in (1, 2):
-        machine.handle(reconciler.Asked(ticket, reconciler.Change(note_the_time)), cluster.now_s)
+        machine.handle(reconciler.Asked(ticket, reconciler.ChangeIntent(note_the_time)), cluster.now_s)
     deadline_s = cluster.now_s + machine.policy.answer_within_s
     while not decided:
         machine.handle(reconciler.Tick(), deadline_s, lambda: True)

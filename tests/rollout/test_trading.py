@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.background import trading
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
@@ -50,7 +50,7 @@ def test_no_trade_is_tried_with_a_paused_version_that_an_edit_has_replaced_meanw
     for segments in "yz":
         assert cluster.submit("a", segments, copies=1) is None
         state, deployment = cluster.leader.state, cluster.deployment("a")
-        moves.append(Move(state.release(deployment.serving), frozenset(), state.target(deployment)))
+        moves.append(ReleaseMove(state.release(deployment.serving), frozenset(), state.target(deployment)))
     [[host]] = state.current("a").hosts
     cluster.wiring.kill(host)
     cluster.until(lambda: host in cluster.situation.observed.down)

@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.errors import UnavailableError
 from tasuki.rollout import Receipt, reconciler
-from tasuki.rollout.admitting.submissions import Caller, Submission
+from tasuki.rollout.admitting.submissions import Requester, Submission
 from tasuki.rollout.operations.forecast import DrainForecast, forecast_drain
 from tasuki.rollout.view.jobs import run_here
 from tests.rollout.scenario import Scenario
@@ -73,7 +73,7 @@ def test_a_plan_says_that_only_a_failure_is_in_the_way():
     cluster = beside_a_long_failure()
     build, answers = cluster.build("b", "y", **TINY), []
     document = cluster.new_document("b", build)
-    submission = Submission("b", build.chain.service, document, Caller("tenant"), "b")
+    submission = Submission("b", build.chain.service, document, Requester("tenant"), "b")
     cluster.leader.ask(reconciler.DryRun(submission), answers.append)
     cluster.until(lambda: answers)
     assert answers[0].reasons[0].code == "out_of_reach"

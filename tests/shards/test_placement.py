@@ -6,18 +6,18 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.entries import Catalog, Change, Contents, Kind, Schema, Space, View, items
+from tasuki.entries import Catalog, Contents, ContentsView, ItemChange, ItemKind, Schema, Space, items
 from tasuki.entries.packed import PackedRows
 from tasuki.shards import Sharding, TableShards, shard_name, sharded_entries
-from tasuki.shards.placement import Order
+from tasuki.shards.placement import RowOrder
 from tasuki.shards.steering import Coordinates, directory_name
-from tasuki.writes.log import Log, compact, record_of
+from tasuki.writes.log import WriteLog, compact, record_of
 from tasuki.writes.sharded import ShardedLog
 from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.merging import finish
 
 SHARDS = TableShards(4, 10)
-ROWS = Space(Kind.ROW, "t")
+ROWS = Space(ItemKind.ROW, "t")
 BITS = 4
 DIRECTORY = directory_name("t")
 
@@ -49,7 +49,7 @@ def value_for(calls, order: int = 0) -> bytes:
 
 
 def as_entries(table: p4.TableSignature, rows: dict[bytes, bytes]) -> p4.Entries:
-    return View(Schema({"t": table}), Contents({ROWS: rows})).entries(["t"])
+    return ContentsView(Schema({"t": table}), Contents({ROWS: rows})).entries(["t"])
 
 
 def divided_afresh(table: p4.TableSignature, shards: TableShards, rows: Rows) -> list[Rows]:
@@ -77,7 +77,7 @@ def apply(held: list[Rows], records) -> None:
                 own.update({change.key: change.value} if change.value else {})
 
 
-def new_log(table: p4.TableSignature, shards: TableShards, source: Log, base: Rows) -> ShardedLog:
+def new_log(table: p4.TableSignature, shards: TableShards, source: WriteLog, base: Rows) -> ShardedLog:
     log = ShardedLog(source=source, tables={"t": shards}, catalog="")
     is_packed = len(source.records) % 2 and not table.has_priorities  # Either form must give the same.
     log.take_base(
@@ -121,7 +121,7 @@ def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(table,
     keys = dict.fromkeys(draw_key(table, random, vpcs) for _ in range(random.choice([0, 8, 40])))
     ranked = as_entries(table, {key: value(n, n) for n, key in enumerate(keys)}).of("t").rows
     base = {items.row_key(row.match, row.priority): value(n, n) for n, row in enumerate(ranked)}
-    rows, source = dict(base), Log()
+    rows, source = dict(base), WriteLog()
     shards, log = divided_afresh(table, cut, base), new_log(table, cut, source, base)
     for revision in range(1, 40):
         changes = []
@@ -129,10 +129,10 @@ def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(table,
             key = draw_key(table, random, vpcs)
             if rows and (random.random() < 0.25 or len(rows) == table.max_size):
                 del rows[key := random.choice(sorted(rows))]
-                changes.append(Change(key, None))
+                changes.append(ItemChange(key, None))
             else:
                 order = items.order_in(rows[key]) if key in rows else revision << items.ORDER_BITS | place
-                changes.append(Change(key, value(order, random.getrandbits(30)), key not in rows))
+                changes.append(ItemChange(key, value(order, random.getrandbits(30)), key not in rows))
                 rows[key] = changes[-1].value
         source.append(record_of(revision, {ROWS: changes}))
         feed(shards, log, revision)
@@ -175,17 +175,17 @@ def assert_divided_alike_if_packed(table: p4.TableSignature, cut: TableShards, r
 
 
 def test_a_table_fills_up_even_if_all_its_keys_have_one_home():
-    table, source = signature("exact"), Log()
+    table, source = signature("exact"), WriteLog()
     keys = (items.row_key((p4.Masked(n >> BITS, 15), p4.Masked(n & 15, 15)), 0) for n in range(256))
-    colliding = [key for key in keys if Order(table, SHARDS).home(key) == 2][: table.max_size]
-    source.append(record_of(1, {ROWS: [Change(key, value(0, 0), is_new=True) for key in colliding]}))
+    colliding = [key for key in keys if RowOrder(table, SHARDS).home(key) == 2][: table.max_size]
+    source.append(record_of(1, {ROWS: [ItemChange(key, value(0, 0), is_new=True) for key in colliding]}))
     feed(shards := [{} for _ in range(SHARDS.count)], new_log(table, SHARDS, source, {}), 1)
     assert list(map(len, shards)) == [SHARDS.rows_each] * SHARDS.count
 
 
 @known_issue("A write moves the boundary, and no barrier keeps a flow behind its packets at the old shard.")
 def test_a_write_leaves_the_flows_of_other_rows_on_their_steered_shards():
-    table, cut, source = signature("exact"), TableShards(4, 10, is_steered=True), Log()
+    table, cut, source = signature("exact"), TableShards(4, 10, is_steered=True), WriteLog()
 
     def row_key(key: tuple[int, int]) -> bytes:
         return items.row_key(tuple(p4.Masked(each, 15) for each in key), 0)
@@ -201,6 +201,6 @@ def test_a_write_leaves_the_flows_of_other_rows_on_their_steered_shards():
         return [shards.index(shard) for shard in met]
 
     before = steering()
-    source.append(record_of(1, {ROWS: [Change(row_key(added), value(0, 0), is_new=True)]}))
+    source.append(record_of(1, {ROWS: [ItemChange(row_key(added), value(0, 0), is_new=True)]}))
     feed(shards, log, 1)
     expect_once_mended(steering() == before)

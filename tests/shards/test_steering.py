@@ -8,7 +8,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import Deliver, Hop, Ingress, Run
+from tasuki.forwarding import Deliver, Ingress, NextHop, Run
 from tasuki.place import Attempt, Network, Occupancy, Outage, gate, next_limits, place, route
 from tasuki.shards import Forks
 from tasuki.split import Limits, sharding_for, split
@@ -78,7 +78,7 @@ def test_a_packet_meets_its_own_shards_whichever_switch_fails():
     hosts = tuple(tuple(copy.switch for copy in copies) for copies in placement.copies)
     entries = route(NETWORK, CHAIN, hosts, placement.routes, Occupancy(), outage=Outage(), holders={}).entries
     (start,) = (
-        Hop(RACKS[0], n) for n, each in enumerate(entries[RACKS[0]]) if isinstance(each.action, Ingress)
+        NextHop(RACKS[0], n) for n, each in enumerate(entries[RACKS[0]]) if isinstance(each.action, Ingress)
     )
 
     def segments_met(ports: dict[int, int], dead: str) -> list[int]:

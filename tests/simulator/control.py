@@ -1,6 +1,6 @@
 """The shell around a simulated leader: its store, its workers and its controllers, all slow and unreliable.
 
-Nothing here decides anything. That is left to the real `Reconciler`, `Assignments` and `Holdings`.
+Nothing here decides anything. That is left to the real `Reconciler`, `Assignments` and `NodeHoldings`.
 """
 
 import contextlib
@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING
 
 from tasuki.control.domain import messages
 from tasuki.control.domain.assignments import Assignments
-from tasuki.control.domain.holdings import Holdings, Wanted
+from tasuki.control.domain.holdings import NodeHoldings, Wanted
 from tasuki.control.persistence import ledger
-from tasuki.emulator.device.arbitration import Client
+from tasuki.emulator.device.arbitration import DeviceClient
 from tasuki.errors import NotFoundError, TasukiError
 from tasuki.forwarding import NodeConfig, NodeReport, Page, Snapshot
 from tasuki.forwarding.reports import (
@@ -168,7 +168,9 @@ class Leader:
             if found:
                 self._storing.add(current.number)
                 store = partial(custody.store_cells, read_in=current, found=found)
-                self.ask(reconciler.Change(store), lambda _, done=current.number: self._storing.remove(done))
+                self.ask(
+                    reconciler.ChangeIntent(store), lambda _, done=current.number: self._storing.remove(done)
+                )
 
     def wake(self) -> None:
         """Wakes a leader that was deposed while it was paused. It carries on as if it still led."""
@@ -331,7 +333,7 @@ class Controller:
     """One controller's connection to one leader. `reports` are on their way up, by node."""
 
     def __init__(self, world: "World", epoch: int) -> None:
-        self.reports: dict[str, deque[tuple[messages.Report, NodeReport | None]]] = {}
+        self.reports: dict[str, deque[tuple[messages.ReportPatch, NodeReport | None]]] = {}
         self.delayed_until_s = 0.0
         self._world, self._epoch = world, epoch
         self._drivers: dict[str, Driver] = {}
@@ -340,13 +342,13 @@ class Controller:
         match message:
             case messages.Configure():
                 self._drivers[message.node].configure(message)
-            case messages.Assign(assignment, nodes):
+            case messages.AssignNode(assignment, nodes):
                 for node in nodes:
                     queue = self.reports.setdefault(node, deque())
                     self._drivers[node] = Driver(
                         self._world, node, ElectionId(self._epoch, assignment), queue
                     )
-            case messages.Release(nodes):
+            case messages.ReleaseNodes(nodes):
                 for node in nodes:
                     del self._drivers[node]
 
@@ -367,8 +369,8 @@ class Driver:
         self._reported, self._unawaited, self._report_due_s = NO_REPORT, None, math.inf
         self._is_written = False
         self._process: Process | None = None
-        self._client = Client(self, secrets=(b"secret",))
-        self._holdings: Holdings | None = None
+        self._client = DeviceClient(self, secrets=(b"secret",))
+        self._holdings: NodeHoldings | None = None
         self._silent_since_s: float | None = None
         self._said_dead: bool | None = None
         self._preparing: dict[float, Callable[[], None]] = {}
@@ -426,12 +428,12 @@ class Driver:
 
     def _report(self, report: NodeReport | None, *, is_dead: bool = False) -> None:
         has_cells = is_dead and bool(self._world.wiring.disks.get(self._node))
-        message = messages.Report(self._node, self._bid.assignment, None, is_dead, has_cells)
+        message = messages.ReportPatch(self._node, self._bid.assignment, None, is_dead, has_cells)
         self._reports.append((message, report))
 
     def _write(self, process: Process, wanted: Wanted) -> None:
         config = wanted.config
-        holdings = self._holdings = self._holdings or Holdings(process.inventory())
+        holdings = self._holdings = self._holdings or NodeHoldings(process.inventory())
         if holdings.accepts(config):
             if pipeline := holdings.pipeline_to_load(config):
                 holdings.note_loading(pipeline)
@@ -448,7 +450,7 @@ class Driver:
                 self._report_due_s = self._world.now_s
         self._is_written = True
 
-    def _prepare_large_banks(self, holdings: Holdings, wanted: Wanted) -> None:
+    def _prepare_large_banks(self, holdings: NodeHoldings, wanted: Wanted) -> None:
         world, preparation = self._world, holdings.preparation
         world.overtaken_banks += bool(preparation.under_way)
         for key in sorted(holdings.banks_to_add(wanted), key=repr):

@@ -16,10 +16,10 @@ from tasuki.errors import ConflictError
 from tasuki.forwarding import NodeReport
 from tasuki.forwarding.controller_queue import (
     PACKET_IN,
-    Batch,
     ControllerQueue,
+    ListenerBatch,
     Message,
-    Reading,
+    QueueReading,
     SavedQueue,
     position_key,
 )
@@ -186,7 +186,7 @@ class DepartingWorld(MovingWorld):
     def _take_over_queues(self) -> None:
         for node, order in stored_queues.orders(self.leader.situation(self.now_s)).items():
             if (process := self._in_reach(node)) and (saved := process.cpu_ports.hand_over(order)):
-                self.leader.ask(reconciler.Change(partial(stored_queues.store, node=node, saved=saved)))
+                self.leader.ask(reconciler.ChangeIntent(partial(stored_queues.store, node=node, saved=saved)))
 
     def _read_queues(self) -> None:
         for process in filter(None, map(self._in_reach, sorted(self.wiring.processes))):
@@ -210,13 +210,14 @@ class DepartingWorld(MovingWorld):
             )
 
         self.leader.ask(
-            reconciler.Change(note), lambda answer: isinstance(answer, ConflictError) or self._hear(batch)
+            reconciler.ChangeIntent(note),
+            lambda answer: isinstance(answer, ConflictError) or self._hear(batch),
         )
 
-    def _reading(self) -> Reading:
-        return Reading(ROLE, "relay", confirmed=dict(self._positions))
+    def _reading(self) -> QueueReading:
+        return QueueReading(ROLE, "relay", confirmed=dict(self._positions))
 
-    def _hear(self, batch: Batch) -> None:
+    def _hear(self, batch: ListenerBatch) -> None:
         for number, message in batch.messages:
             self._positions[position_key(batch.queue, message.kind)] = number
             self.promises.heard[int.from_bytes(message.data)] += 1

@@ -41,7 +41,7 @@ class MovingWorld(RefittingWorld):
         """Each goes to the other machine."""
         targets = {node: MACHINES[self.fabric.machines[node] == MACHINES[0]] for node in nodes}
         begin = partial(moves.begin, move=NodeMove(targets, False, "operator"), last_device_id=1)
-        return self.leader.ask(reconciler.Change(begin), self._judge_move)
+        return self.leader.ask(reconciler.ChangeIntent(begin), self._judge_move)
 
     def _judge_move(self, answer: object) -> None:
         if not isinstance(answer, State | ConflictError):
@@ -61,7 +61,7 @@ class MovingWorld(RefittingWorld):
     def _undo_if_blocked(self) -> None:
         wait = moves.waiting_for(self.leader.situation(self.now_s))
         if wait and wait.reasons:
-            self.leader.ask(reconciler.Change(partial(moves.cancel, author="operator")))
+            self.leader.ask(reconciler.ChangeIntent(partial(moves.cancel, author="operator")))
         else:
             super()._undo_if_blocked()
 

@@ -6,17 +6,17 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tasuki.emulator.device.arbitration import Arbiter
+from tasuki.emulator.device.arbitration import DeviceArbitration
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, returnable, routes_after
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeReport, NodeRoutes, Page, Pipeline
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
+from tasuki.forwarding.machine import Delivery, HangUp, NodeMachine, PacketBatch
 from tasuki.forwarding.messages import Rebind
 from tasuki.forwarding.node import LastCounts
 from tasuki.forwarding.packets import split_records
 from tasuki.forwarding.snapshots import OrderId
-from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
+from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, Inventory, NodeChange
 from tests.simulator.disks import Disk
 from tests.simulator.promises import Promises, Sighting
 
@@ -110,7 +110,7 @@ class Process:
         """It is about to restart, and takes neither datagrams nor sessions."""
         self.stirred = True
         self.pipeline, self.stages = Pipeline(), ()
-        self.arbiter = Arbiter(device_id=1)
+        self.arbiter = DeviceArbitration(device_id=1)
         self.routes: dict[int, NodeRoutes] = {}
         self.banks: frozenset[BankKey] = frozenset()
         self.loading: float | None = None  # Until when.
@@ -161,7 +161,7 @@ class Process:
         self.pipeline, self.routes, self.banks = config.pipeline, {}, frozenset()
         self.loading, self.stirred = now_s + switch.model.reprogram_ms / 1000, True
 
-    def apply(self, change: Change) -> None:
+    def apply(self, change: NodeChange) -> None:
         require_current(self.name, self.boot, self.revision, change)
         switch = self.fabric.switches.get(self.name)
         neighbours, returning = self.fabric.neighbours[self.name], returnable(self.machine, self.pipeline)
@@ -352,7 +352,7 @@ class Wiring:
             unread_is_lost = session.ended_by and self.rng.random() < 0.5
             while queue and not unread_is_lost and self.rng.random() < 0.9:
                 item, process.stirred = queue.popleft(), True
-                if isinstance(item, Batch):
+                if isinstance(item, PacketBatch):
                     self.promises.arrived(item.records, process.sighting())
                     process.machine.receive_packets(neighbour, item.records)
                 else:

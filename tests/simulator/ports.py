@@ -9,9 +9,9 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.fabric import Port
-from tasuki.forwarding import Batch, Binding
+from tasuki.forwarding import Binding, PacketBatch
 from tasuki.rollout import Build
-from tasuki.rollout.model.records import Home
+from tasuki.rollout.model.records import HomeRecord
 from tasuki.wire.process_probe import LONGEST_STAY_S
 from tests.simulator import tenants
 from tests.simulator.nodes import Process, Wiring
@@ -51,7 +51,7 @@ def say_goodbye(wiring: Wiring, rack: Process) -> None:
         ends = (name, rack), (rack.name, wiring.processes.get(name))
         for sender, receiver in () if session.ended_by else ends:
             while queue := session.queues[receiver.name]:
-                if isinstance(item := queue.popleft(), Batch):
+                if isinstance(item := queue.popleft(), PacketBatch):
                     wiring.promises.arrived(item.records, receiver.sighting())
                     receiver.machine.receive_packets(sender, item.records)
                 else:
@@ -73,7 +73,7 @@ class PortMovingWorld(RefittingWorld):
     def __init__(self, *args, **options) -> None:
         super().__init__(*args, **options)
         self.weather = replace(self.weather, edits=0.25, storm_s=12)
-        self.homes = {name: Home(f"m{int(name in self.fabric.endpoints)}", 1) for name in self.homes}
+        self.homes = {name: HomeRecord(f"m{int(name in self.fabric.endpoints)}", 1) for name in self.homes}
         self._told_to_leave_s: dict[str, float] = {}
 
     def storm(self) -> None:

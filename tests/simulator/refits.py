@@ -15,9 +15,9 @@ from tasuki.fabric.changes import limits_of, links_of
 from tasuki.place import Network
 from tasuki.rollout import State, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines
-from tasuki.rollout.model.records import Home, unpack
+from tasuki.rollout.model.records import HomeRecord, unpack
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.operations.trial import ChangeVerdict
 from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.simulator import tenants
@@ -115,7 +115,7 @@ class RefittingWorld(World):
     def __init__(self, *args, **options) -> None:
         super().__init__(*args, **options)
         self.cabled = self.fabric
-        self.homes = {name: Home(self.rng.choice(MACHINES), 1) for name in self.fabric.neighbours}
+        self.homes = {name: HomeRecord(self.rng.choice(MACHINES), 1) for name in self.fabric.neighbours}
         self.editions = dict.fromkeys(MACHINES, 0)
         self.inherited: set[str] = set()
         """The boots that an upgrade is to replace."""
@@ -168,7 +168,7 @@ class RefittingWorld(World):
 
     def _judge_verdict(self, answer: object) -> None:
         self.note(f"the operator is told: {answer}")
-        if not isinstance(answer, Verdict | ConflictError | InputError):
+        if not isinstance(answer, ChangeVerdict | ConflictError | InputError):
             raise answer
 
     def _change_fabric(self) -> None:
@@ -276,7 +276,9 @@ class RefittingWorld(World):
         outdated = {each.name: each.boot for each in self._nodes_of(machine) if self._is_outdated(each)}
         addresses = {home.device_id: {"link": "here"} for home in homeless if home.machine == machine}
         is_upgrading = not self.inherited.isdisjoint(outdated.values())
-        report = machines.Report(THIS_SOFTWARE, self.editions[machine], outdated, is_upgrading, addresses)
+        report = machines.SupervisorReport(
+            THIS_SOFTWARE, self.editions[machine], outdated, is_upgrading, addresses
+        )
         if machines.is_news(situation.state, machine, report):
             self.change(machines.hear, machine, report)
 

@@ -7,7 +7,7 @@ from tasuki.forwarding.machine.custody import holder
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.traffic.marks import Marks
-from tasuki.forwarding.messages import Broken, Writes
+from tasuki.forwarding.messages import Broken, CellWrites
 from tasuki.forwarding.terms import Conclusion, ReplicaSet, Vote
 from tasuki.rollout.counts import accounts
 from tasuki.rollout.routing import custody
@@ -42,7 +42,7 @@ def goes_on_alone_after_a_vote(patch):
 
 def _follows_whatever_its_vote(patch):
     def follows(self, message):
-        return isinstance(message, Writes) and message.updates[0].stamp.is_unpaired
+        return isinstance(message, CellWrites) and message.updates[0].stamp.is_unpaired
 
     patch.setattr(Voter, "follows", follows)
     patch.setattr(Voter, "_term", property(lambda self: self.stamp.term))

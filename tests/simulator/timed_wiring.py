@@ -4,8 +4,8 @@ import math
 import random
 
 from tasuki.fabric import Fabric
-from tasuki.forwarding.machine import Batch
-from tasuki.forwarding.messages import Writes
+from tasuki.forwarding.machine import PacketBatch
+from tasuki.forwarding.messages import CellWrites
 from tests.simulator.nodes import Process, Wiring
 from tests.simulator.promises import Promises
 
@@ -69,8 +69,10 @@ class TimedWiring(Wiring):
         credit_bytes = self._credit_of(process.name, neighbour)
         items = process.machine.take(neighbour, credit_bytes, credit_bytes)
         for item in items:
-            if isinstance(item, Batch | Writes):
-                parts = [item.records] if isinstance(item, Batch) else [each.cells for each in item.updates]
+            if isinstance(item, PacketBatch | CellWrites):
+                parts = (
+                    [item.records] if isinstance(item, PacketBatch) else [each.cells for each in item.updates]
+                )
                 credit_bytes -= sum(map(len, parts))
         self._credit[process.name, neighbour] = credit_bytes, self._turns
         return items

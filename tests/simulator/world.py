@@ -13,10 +13,10 @@ from tasuki.place import Network
 from tasuki.rollout import (
     DEFAULT_POLICY,
     Build,
-    Caller,
     Compiled,
     CompileJob,
     Receipt,
+    Requester,
     Situation,
     Stage,
     State,
@@ -323,7 +323,7 @@ class World:
         """Submits a version, and gives the ticket of its answer."""
         document, chain = self.new_document(deployment, build), build.chain
         fresh_id = f"{deployment}+" if deployment in self.leader.state.deployments else deployment
-        submission = Submission(chain.name, chain.service, document, Caller("tenant"), fresh_id)
+        submission = Submission(chain.name, chain.service, document, Requester("tenant"), fresh_id)
         return self.leader.ask(
             reconciler.Submit(submission), judge or partial(self._judge_answer, self.leader, document)
         )
@@ -411,7 +411,7 @@ class World:
         }
 
     def change(self, decide: Callable[..., State | Refusal], *args, **options) -> int:
-        return self.leader.ask(reconciler.Change(lambda situation: decide(situation, *args, **options)))
+        return self.leader.ask(reconciler.ChangeIntent(lambda situation: decide(situation, *args, **options)))
 
     def delete(self, situation: Situation, leader: Leader, name: str) -> State:
         deployment = intent.find(situation.state, name).id

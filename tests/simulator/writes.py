@@ -12,11 +12,11 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import ClassVar
 
-from tasuki.entries import Catalog, Kind, Schema, Space, TableEntry, Update, Verb, items
+from tasuki.entries import Catalog, ItemKind, Schema, Space, TableEntry, Update, Verb, items
 from tasuki.errors import NotFoundError
-from tasuki.forwarding.feeds import Feed, Record, choose_revision, take_feed
+from tasuki.forwarding.feeds import Feed, FeedRecord, choose_revision, take_feed
 from tasuki.p4 import Call, KeySignature, Masked, Parameter, TableSignature
-from tasuki.rollout import Build, Caller, Submission, reconciler
+from tasuki.rollout import Build, Requester, Submission, reconciler
 from tasuki.writes import Write, Writer, compact, writer
 from tests.simulator.control import Leader
 from tests.simulator.promises import DURABLE, ONE_VERSION, PROGRESS, Promises, expect, take_up
@@ -47,7 +47,7 @@ class Replica:
     def clear(self) -> None:
         self._states.clear()
 
-    def apply(self, record: Record) -> Iterator[None]:
+    def apply(self, record: FeedRecord) -> Iterator[None]:
         for space, encoded in record.changes.items():
             for change in items.decode_changes(encoded):
                 value = change.value and items.calls_in(change.value)[0].arguments[0]
@@ -246,15 +246,15 @@ class WritingLeader(Leader):
 
     def carry_out_write(self, output: writer.Output) -> None:
         match output:
-            case writer.Save(changes):
+            case writer.SaveWrites(changes):
                 decided, self._decided = self._decided, []
                 self._soon(partial(self._save_writes, changes, decided))
-            case writer.Send(node, feed):
+            case writer.SendFeed(node, feed):
                 self.world.feeds.append((node, feed, self))
             case writer.Compact():
                 self._soon(partial(self.writer.compacted, compact(output.records)))
                 self.world.compactions += 1
-            case writer.Answer(ticket, error, unreachable_ports):
+            case writer.AnswerWaiter(ticket, error, unreachable_ports):
                 asked = self.asked.pop(ticket)
                 expect(not error or isinstance(error, NotFoundError), PROGRESS, f"a write waits: {error}")
                 if not error:
@@ -294,7 +294,7 @@ class WritingWorld(World):
             writes = self.leader.open(deployment.id)
             *_, (_, expected) = self.promises.states(deployment.id, writes.latest.build.lineage)
             view = writes.view(writes.latest)
-            rows = [row for table in TABLES for row in view.all_in(Space(Kind.ROW, table))]
+            rows = [row for table in TABLES for row in view.all_in(Space(ItemKind.ROW, table))]
             found = {(row.table, row.match[0].value): row.calls[0].arguments[0] for row in rows}
             expect(found == expected, DURABLE, f"{deployment.id} has {found}, and not {expected}")
         gone = [key for key in self.store.values if key.startswith("entries:")]
@@ -342,5 +342,5 @@ class WritingWorld(World):
         build = replace(build, catalog="catalog", lineage=lineage)
         document, chain = self.new_document(deployment, build), build.chain
         fresh_id = f"{deployment}+" if known else deployment
-        wanted = Submission(chain.name, chain.service, document, Caller("tenant"), fresh_id, None, version)
+        wanted = Submission(chain.name, chain.service, document, Requester("tenant"), fresh_id, None, version)
         return self.leader.ask(reconciler.Submit(wanted), partial(self._judge_answer, self.leader, document))

@@ -114,7 +114,7 @@ def test_a_jumbo_frame_of_which_the_parser_skips_too_much_is_dropped_and_not_man
     whole = program(parsing=(p4.Advance(op("*", SUM, 8)), p4.Extract("extra")))
     jumbo = frame(rest=b"")[:-2] + skipped_bytes.to_bytes(2) + bytes(range(250)) * 20
     for split in (compile_at_random(whole, Random(seed), ALL_PASSES) for seed in range(12)):
-        sent = p4.Outcome(1, jumbo)
+        sent = p4.PacketOutcome(1, jumbo)
         for segment, entries in loaded(whole, split, p4.Entries()):
             sent = sent if sent.dropped else p4.Interpreter(segment, entries).process(sent.port, sent.frame)
         assert sent.frame == (p4.Interpreter(whole).process(1, jumbo).frame if arrives else b"")

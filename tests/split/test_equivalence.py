@@ -19,7 +19,7 @@ from tasuki.split import ALL_PASSES
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
 from tasuki.split.emit import segment_program
-from tasuki.split.search.graph import Graph
+from tasuki.split.search.graph import UnitGraph
 from tasuki.workload import RMT
 from tests.support.chains import (
     compile_at_random,
@@ -84,7 +84,7 @@ def test_programs_that_show_little_of_their_work_survive_any_cuts(seed, passes):
 @example(ordinary_program, 3900146, ALL_PASSES)  # shared glue mentions a result of which it needs no bit
 def test_a_segment_needs_no_more_than_the_search_allowed_for(draw_program, seed, passes):
     abstraction = abstract(lower(draw_program(Random(seed))), passes)
-    segments, graph = random_cuts(abstraction.problem, Random(seed)), Graph(abstraction.problem, RMT)
+    segments, graph = random_cuts(abstraction.problem, Random(seed)), UnitGraph(abstraction.problem, RMT)
     for units, part in zip(segments, parts_of(abstraction, segments), strict=True):
         written, allowed = needs_of(segment_program(abstraction.flow, part)), graph.needs(units)
         assert len(written.tables) <= len(allowed.tables)

@@ -9,7 +9,7 @@ from tasuki.p4 import Assign, Const, Extract, Field, Param, ParserState, op, val
 from tasuki.split import ALL_PASSES
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
-from tasuki.split.packaging import Writer
+from tasuki.split.packaging import SplitWriter
 from tests.support.chains import differences
 from tests.support.programs import samples
 from tests.support.programs.drawing import draw
@@ -25,7 +25,7 @@ def carried_bytes(source, passes, *, repeated=()):
             later.add(i)
     again = {i for i, unit in enumerate(units) if unit.name in repeated and unit.repeatable}
     segments = [sorted(set(range(len(units))) - later), sorted(later | again)]
-    split = Writer(abstraction, parts_of(abstraction, segments)).whole()
+    split = SplitWriter(abstraction, parts_of(abstraction, segments)).whole()
     assert not differences(source, split, *draw(source, 1))
     return split.segments[0].carried_bytes
 

@@ -14,7 +14,7 @@ from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import RELEASED, Event, Exit, Rule, record
+from tasuki.forwarding.packets import RELEASED, GroupExit, PacketEvent, Rule, record
 from tasuki.p4 import Assign, op
 from tasuki.place import Chain
 from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits, tables_left_out
@@ -161,7 +161,7 @@ def cloning_wide_fields(without=()) -> tuple[p4.Program, p4.Entries]:
     return program, p4.load_entries({"clone_session_entries": [session]}, program)
 
 
-def is_lost(outcome: p4.Outcome) -> bool:
+def is_lost(outcome: p4.PacketOutcome) -> bool:
     return (outcome.port, outcome.frame) == (p4.PASS_PORT, b"")
 
 
@@ -184,12 +184,12 @@ def test_a_clone_whose_cell_was_lost_is_not_counted_as_one_that_its_program_drop
     loop, port, records, counts = new_loop(999), p4.PASS_PORT, record(1, clone.frame), Counter()
     for part, bank in parts:
         segment = Segment(part)
-        exits = dict.fromkeys((0, 2, p4.PASS_PORT), Exit(5, 1))
+        exits = dict.fromkeys((0, 2, p4.PASS_PORT), GroupExit(5, 1))
         loop.set_rule(1, Rule(frozenset([RELEASED]), exits, segment.bind(segment.load_bank(bank)), port))
         loop.process(RELEASED, records)
         port, records = 0, b"".join(records for _, records, _ in loop.take())
         counts.update({event: count for _, event, count in loop.take_counts()})
-    assert (counts[Event.CLONE_LOST], counts[Event.PROGRAM], records) == (1, 0, b"")
+    assert (counts[PacketEvent.CLONE_LOST], counts[PacketEvent.PROGRAM], records) == (1, 0, b"")
 
 
 def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_an_edit():

@@ -10,7 +10,7 @@ from tasuki.fabric import Demand, Port, Service
 from tasuki.p4c import has_p4c
 from tasuki.split import Limits, split
 from tasuki.workload import FAMILIES, RMT, clos
-from tasuki.workload.families import Tenant
+from tasuki.workload.families import FamilyTenant
 from tests.support.programs.rewording import reordered, wrapped
 
 MOST_MOVED_BYTES = 2
@@ -27,7 +27,7 @@ REWORDINGS = {
 
 
 def first_version(family):
-    return next(FAMILIES[family].versions(Tenant("tenant", SERVICE, TABLES, (), 0), clos(), Random(0)))
+    return next(FAMILIES[family].versions(FamilyTenant("tenant", SERVICE, TABLES, (), 0), clos(), Random(0)))
 
 
 def carried_bytes(program):

@@ -178,7 +178,7 @@ def test_a_line_more_in_the_source_changes_no_segment(solver):
         bare = samples.step(f"tbl_main{line}", Assign(value(5), op("+", value(5), 1)), then="t5")
         program = chain(t4=replace(link(4), next=bare.name))
         nodes = {**program.ingress.nodes, bare.name: replace(bare, const_default=True)}
-        return replace(program, ingress=p4.Pipeline("t0", p4.in_program_order("t0", nodes)))
+        return replace(program, ingress=p4.ControlFlow("t0", p4.in_program_order("t0", nodes)))
 
     before = split_of(at_line(20), solver=solver)
     after = split_of(at_line(21), solver=solver, previous=before)

@@ -6,7 +6,7 @@ import pytest
 
 from tasuki import p4, stock
 from tasuki.errors import InputError
-from tasuki.stock.rows import Room, Row, TableRows
+from tasuki.stock.rows import StockRow, TableRoom, TableRows
 from tasuki.stock.tables import most_rows
 from tests.support.programs import samples
 from tests.support.stock import run, write
@@ -41,7 +41,7 @@ def test_two_replicas_answer_for_every_revision_from_their_floor(switch, kind):
     random, program = Random(kind), program_with(kind)
     switch.load(stock.link({"only": program}))
     slot = switch.linked.segments["only"]
-    room = Room(slot.tables["t"])
+    room = TableRoom(slot.tables["t"])
     replicas = {number: (TableRows(room, number), [{}]) for number in (1, 2)}
     for revision in range(1, 17):
         for number, (rows, history) in replicas.items():
@@ -53,7 +53,7 @@ def test_two_replicas_answer_for_every_revision_from_their_floor(switch, kind):
                 order = held[key].order if key in held else 10 * revision + place
                 is_deleted = key in held and random.random() < 0.5
                 changes[key] = (
-                    None if is_deleted else Row((p4.Call("mark", (random.randrange(1, 999),)),), order)
+                    None if is_deleted else StockRow((p4.Call("mark", (random.randrange(1, 999),)),), order)
                 )
             write(switch, rows.apply(revision, changes))
             history.append({key: row for key, row in (held | changes).items() if row})
@@ -72,12 +72,12 @@ def test_rows_keep_their_precedence_when_the_gap_between_two_priorities_is_used_
     program = program_with("ternary")
     switch.load(stock.link({"only": program}))
     slot = switch.linked.segments["only"]
-    rows = TableRows(Room(slot.tables["t"]), 1)
+    rows = TableRows(TableRoom(slot.tables["t"]), 1)
 
     def row(priority):
-        return {rows.key_of([p4.Masked(0, 0)], priority): Row((p4.Call("mark", (priority,)),), priority)}
+        return {rows.key_of([p4.Masked(0, 0)], priority): StockRow((p4.Call("mark", (priority,)),), priority)}
 
-    lone = {rows.key_of([p4.Masked(1, 1)], 1000): Row((p4.Call("mark", (1000,)),))}
+    lone = {rows.key_of([p4.Masked(1, 1)], 1000): StockRow((p4.Call("mark", (1000,)),))}
     write(switch, rows.apply(0, lone | row(1)))
     sizes = []
     for priority in range(2, 50):
@@ -91,7 +91,7 @@ def test_rows_keep_their_precedence_when_the_gap_between_two_priorities_is_used_
 
 def test_a_write_that_would_overfill_a_table_is_refused_before_it_changes_anything():
     table = stock.link({"only": program_with("exact")}).segments["only"].tables["t"]
-    rows, call = TableRows(Room(table), 1), Row((p4.Call("mark", (1,)),))
+    rows, call = TableRows(TableRoom(table), 1), StockRow((p4.Call("mark", (1,)),))
     changes = {((p4.Masked(n, -1),), 0): call for n in range(most_rows(table.source))}
     rows.require_room(changes)
     with pytest.raises(InputError, match="no room for more rows of t"):

@@ -8,8 +8,8 @@ from tasuki.entries import Catalog, Contents, Schema, TableEntry, Transaction, U
 from tasuki.errors import InputError
 from tasuki.forwarding.feeds import Feed, take_feed
 from tasuki.stock.tables import most_rows
-from tasuki.stock_agent.replicas import Replica, Runner
-from tasuki.stock_agent.segments import Segment
+from tasuki.stock_agent.replicas import StockReplica, StockRunner
+from tasuki.stock_agent.segments import StockSegment
 from tasuki.writes.log import record_of
 from tests.support.programs import samples
 from tests.support.stock import one_switch, run
@@ -34,11 +34,11 @@ def runner_on(switch):
     switch.load(stock.link({"only": PROGRAM}))
     running = engine.Segment(PROGRAM)
     twin = running.bind(running.load_bank(NO_ENTRIES))
-    segment = Segment(switch, switch.linked.segments["only"], running)
-    replica = Replica(switch, segment, 1, NO_ENTRIES, lambda _: None)
+    segment = StockSegment(switch, switch.linked.segments["only"], running)
+    replica = StockReplica(switch, segment, 1, NO_ENTRIES, lambda _: None)
     list(replica.load())
     replica.attach(twin.replica, running.image.formats)
-    return Runner(replica, twin, 0)
+    return StockRunner(replica, twin, 0)
 
 
 def test_a_feed_that_found_no_room_is_finished_once_the_floor_has_risen(new_lab):
@@ -52,7 +52,7 @@ def test_a_feed_that_found_no_room_is_finished_once_the_floor_has_risen(new_lab)
 
         def value_at(revision):
             _, frame = run(switch, runner.replica.segment.slot, 1, samples.frame(a=0), revision=revision)
-            return samples.out_of(p4.Outcome(0, frame))
+            return samples.out_of(p4.PacketOutcome(0, frame))
 
         assert feed(0, 100) == 100
         with pytest.raises(InputError, match="no room"):

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from hyperframe.frame import DataFrame, GoAwayFrame, HeadersFrame, PingFrame, RstStreamFrame, SettingsFrame
 
-from tasuki.stock_agent.stream import Stream
+from tasuki.stock_agent.stream import SwitchStream
 from tests.support.stock import short_folder
 from tests.support.waiting import PATIENCE_S
 
@@ -27,7 +27,7 @@ def test_a_stream_ends_with_an_os_error_whatever_is_read_with_its_end(ending):
         server.bind(f"{folder}/switch")
         server.listen()
         with (
-            closing(Stream(f"unix:{folder}/switch", "/stream", lambda _: None)) as stream,
+            closing(SwitchStream(f"unix:{folder}/switch", "/stream", lambda _: None)) as stream,
             server.accept()[0] as switch,
         ):
             switch.sendall(b"".join(frame.serialize() for frame in (SettingsFrame(), *ENDINGS[ending])))

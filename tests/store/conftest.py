@@ -1,7 +1,7 @@
 import pytest
 
 from tasuki.store import open_store
-from tasuki.store.backends.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 from tests.cluster.store_members import members_file, once_available, running_members
 
 
@@ -21,7 +21,7 @@ def url(request, tmp_path):
 @pytest.fixture
 async def store(url):
     async with open_store(url, proxy_name="test") as opened:
-        everything = Write(deletes=[KeyRange("a", "z")])
+        everything = StoreWrite(deletes=[KeyRange("a", "z")])
         last = await once_available(lambda: opened.get("~"))
         await once_available(lambda: opened.swap("~", last, (last or b"") + b".", everything))
         yield opened

@@ -10,14 +10,14 @@ from tasuki.errors import DamagedError, NotFoundError
 from tasuki.store import open_store, read_store, records
 from tasuki.store.backends import etcd
 from tasuki.store.backends.etcd_rpc import EtcdConnection
-from tasuki.store.backends.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 from tests.store.test_term import SILENT, blob_bytes, leading, noise, revisions
 from tests.support.waiting import PATIENCE_S
 
 DAMAGE = {
-    "changed": lambda record: Write({f"{record}/1": b"rot"}),
-    "cut short": lambda record: Write(deletes=[KeyRange.under(f"{record}/1")]),
-    "gone": lambda record: Write(deletes=[KeyRange.under(record)]),
+    "changed": lambda record: StoreWrite({f"{record}/1": b"rot"}),
+    "cut short": lambda record: StoreWrite(deletes=[KeyRange.under(f"{record}/1")]),
+    "gone": lambda record: StoreWrite(deletes=[KeyRange.under(record)]),
 }
 
 
@@ -87,7 +87,7 @@ async def test_a_blob_of_many_pages_is_read_though_each_page_outlasts_the_histor
         reply = await call(connection, method, request, **options)
         if getattr(reply, "more", False):
             for _ in range(3):
-                await write_unfenced(store, Write())
+                await write_unfenced(store, StoreWrite())
                 await store.compact()
         return reply
 
@@ -106,7 +106,7 @@ async def test_a_small_put_and_a_sweep_during_a_large_put_lose_nothing_and_the_p
     large, has_begun, may_go_on = noise(3 << 20), asyncio.Event(), asyncio.Event()
     async with leading(store) as term:
 
-        async def pause_after_the_first(pieces: Write, write=term._fence.write) -> None:
+        async def pause_after_the_first(pieces: StoreWrite, write=term._fence.write) -> None:
             await write(pieces)
             if pieces.puts and not has_begun.is_set():
                 has_begun.set()

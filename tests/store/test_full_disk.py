@@ -13,11 +13,11 @@ from contextlib import AsyncExitStack, ExitStack, contextmanager
 import pytest
 
 from tasuki.cluster import Role, StateFolder
-from tasuki.cluster.etcd import Member
+from tasuki.cluster.etcd import EtcdMember
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import DeposedError, UnavailableError
 from tasuki.store import Timing, campaign, open_store
-from tasuki.store.backends.interface import Write
+from tasuki.store.backends.interface import StoreWrite
 from tests.cluster.store_members import MEMBERS, members_file, once_available, read_from, running_members
 
 ROOM_BYTES = 2 << 20
@@ -87,7 +87,7 @@ def etcd_with_quota(tmp_path):
         def running(quota_bytes):
             with ExitStack() as stack:
                 for name in MEMBERS:
-                    member, settings_file = Member(name, blueprint, state), state.path / f"{name}.json"
+                    member, settings_file = EtcdMember(name, blueprint, state), state.path / f"{name}.json"
                     settings = member.settings(founding=True) | {"quota-backend-bytes": quota_bytes}
                     settings_file.write_text(json.dumps(settings))
                     process = stack.enter_context(subprocess.Popen(member.command, stderr=subprocess.DEVNULL))
@@ -121,7 +121,7 @@ async def overfill_and_lead(url):
         assert (await once_available(store.usage)).capacity_bytes == ROOM_BYTES
         for number in itertools.count():
             try:
-                await store.swap(f"key{number}", None, b"", Write({"large": value(number)}))
+                await store.swap(f"key{number}", None, b"", StoreWrite({"large": value(number)}))
             except UnavailableError as error:
                 if "space exceeded" in str(error):
                     break

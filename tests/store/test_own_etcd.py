@@ -101,7 +101,7 @@ async def test_the_operator_can_state_a_hidden_quota_and_etcds_own_word_goes_fir
 @pytest.mark.parametrize(("encoded", "capacity_bytes"), [("808040", MIB), ("ff" * 9 + "01", 8 << 30)])
 async def test_a_quota_in_a_status_needs_no_other_call(encoded, capacity_bytes):
     status = messages.StatusResponse.FromString(bytes.fromhex("60" + encoded))
-    assert await etcd_quota.Quota(None).capacity_bytes(status, None) == capacity_bytes
+    assert await etcd_quota.EtcdQuota(None).capacity_bytes(status, None) == capacity_bytes
 
 
 async def test_a_ledger_whose_page_outlasts_every_deadline_is_read(tmp_path):

@@ -25,7 +25,7 @@ from tasuki.store import (
     restore,
     write_backup,
 )
-from tasuki.store.backends.interface import KeyRange, Usage, Write
+from tasuki.store.backends.interface import KeyRange, StoreWrite, Usage
 from tasuki.store.election import bid
 from tasuki.store.fence import HEAD_KEY, Head
 from tests.support.waiting import until
@@ -619,6 +619,6 @@ async def test_a_new_leader_frees_the_room_of_a_checkpoint_that_was_never_finish
     async with leading(store) as term:
         await term.commit({"stays": b"here"})
         kept = await store.scan(KeyRange.under("ledger/"))
-        await term._fence.write(Write({f"ledger/{2:016}.whole/1": noise(1000)}))
+        await term._fence.write(StoreWrite({f"ledger/{2:016}.whole/1": noise(1000)}))
     assert await ledger_of(store) == {"stays": b"here"}
     assert await store.scan(KeyRange.under("ledger/")) == kept

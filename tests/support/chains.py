@@ -16,11 +16,11 @@ from tasuki.fabric.packing import chain_stages
 from tasuki.shards import ArrayShards, Sharding, TableShards
 from tasuki.shards.choosing import uncuttable
 from tasuki.shards.steering import can_be_steered
-from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
+from tasuki.split import Limits, Pass, Split, SplitSegment, search, segment_entries
 from tasuki.split import split as search_for_split
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
-from tasuki.split.packaging import Writer, plain_split
+from tasuki.split.packaging import SplitWriter, plain_split
 from tasuki.split.plain import PlainSplitter
 from tasuki.workload import RMT
 from tests.support.programs.drawing import MOST_PASSES
@@ -28,7 +28,7 @@ from tests.support.programs.rewording import before_an_edit
 from tests.support.simple_switch import Packets, run_program
 
 
-def random_cuts(problem: search.Problem, random: Random) -> list[list[int]]:
+def random_cuts(problem: search.SplitProblem, random: Random) -> list[list[int]]:
     """Any order that the dependencies allow, with no regard for what fits, and some units repeated."""
     count, units = random.randint(2, 6), problem.units
     spread = random.choice([0.1, 0.5, 2.0]) * count
@@ -91,7 +91,7 @@ def split_at_random(program: p4.Program, random: Random, passes: Collection[Pass
 
 def compile_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
     abstraction = abstract(lower(program), passes)
-    return Writer(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random))).whole()
+    return SplitWriter(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random))).whole()
 
 
 def split_plainly_at_random(program: p4.Program, random: Random) -> Split:
@@ -132,7 +132,7 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
 
     Each pass is compared by itself, envelopes included, and each copy of a packet.
     """
-    whole, state = p4.Interpreter(program, entries), p4.State()
+    whole, state = p4.Interpreter(program, entries), p4.ArrayState()
     chain = [p4.Interpreter(segment, bank, state=state) for segment, bank in loaded(program, split, entries)]
     found = []
     sessions = p4.INGRESS_SESSIONS, p4.EGRESS_SESSIONS
@@ -180,7 +180,7 @@ def _in_whole_arrays(cells: dict[tuple[str, int], int], split: Split) -> dict[tu
     return {(slices[name].array, slices[name].first_cell + i): value for (name, i), value in cells.items()}
 
 
-def _miscounts_bytes(program: p4.Program, counted: dict, due: p4.State) -> bool:
+def _miscounts_bytes(program: p4.Program, counted: dict, due: p4.ArrayState) -> bool:
     """Only the program's own counters count bytes. What a meter without rates has seen is never shown."""
     counters = {name for name, array in program.arrays.items() if array.kind == "counter"}
     counters |= {table.direct_counter for table in program.tables().values()}
@@ -188,7 +188,9 @@ def _miscounts_bytes(program: p4.Program, counted: dict, due: p4.State) -> bool:
     return any(counted[cell] != due.octets[cell] for cell in own)
 
 
-def _link_fault(segment: Segment, ports: int, outcome: p4.Outcome, longest_bytes: float) -> str | None:
+def _link_fault(
+    segment: SplitSegment, ports: int, outcome: p4.PacketOutcome, longest_bytes: float
+) -> str | None:
     if outcome.port >= ports:
         return f"was sent on by port {outcome.port}"
     declared = sum(size for name, size in outcome.emitted if name.startswith(CARRIED_HEADER_PREFIX))
@@ -196,7 +198,7 @@ def _link_fault(segment: Segment, ports: int, outcome: p4.Outcome, longest_bytes
     return f"carried {declared} and grew by {added}" if max(declared, added) > segment.carried_bytes else None
 
 
-def _cells(state: p4.State) -> dict[tuple[str, int], int]:
+def _cells(state: p4.ArrayState) -> dict[tuple[str, int], int]:
     return {
         (name, i): value for name, cells in state.registers.items() for i, value in cells.items() if value
     }

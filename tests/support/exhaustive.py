@@ -16,7 +16,7 @@ from ortools.linear_solver import pywraplp
 
 from tasuki.fabric import Needs, pack, sum_stage_use
 from tasuki.place import Occupancy, each_copy
-from tasuki.place.routes import Traffic, writes_mbps
+from tasuki.place.routes import TrafficMatrix, writes_mbps
 
 WRITES = "writes"
 
@@ -136,7 +136,7 @@ class _Model:
 
     def add_writes(self, chain, segment, holds, owns):
         """The writes take one path from the owner to another copy."""
-        mbps = writes_mbps(segment, Traffic(chain))
+        mbps = writes_mbps(segment, TrafficMatrix(chain))
         takes = {link: self.choice() for link in self.links}
         for switch in self.switches:
             is_standby = self.choice()

@@ -14,15 +14,15 @@ from tasuki.forwarding import (
     Arbiter,
     Binding,
     Deliver,
-    Entry,
     Export,
     Forward,
-    Hop,
     Import,
     Ingress,
+    NextHop,
     NodeRoutes,
     Purpose,
     Register,
+    RouteEntry,
     Run,
 )
 from tasuki.forwarding.entries import ordered_groups
@@ -58,7 +58,7 @@ class Graph:
         for hop in dict.fromkeys(hop for group in (groups or {}).values() for hop in group):
             self._sources[hop].append(node)
         self._entries[node].append((action, groups or {}, watched, turn, is_passed))
-        return Hop(node, len(self._entries[node]) - 1)
+        return NextHop(node, len(self._entries[node]) - 1)
 
     def stream(self, path, purpose, *, arbiter=None):
         registers = self._binding.registers
@@ -73,7 +73,7 @@ class Graph:
 
     def _entries_of(self, node):
         return tuple(
-            Entry(action, groups, tuple(self._sources[Hop(node, i)]), *flags)
+            RouteEntry(action, groups, tuple(self._sources[NextHop(node, i)]), *flags)
             for i, (action, groups, *flags) in enumerate(self._entries[node])
         )
 

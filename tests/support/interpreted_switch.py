@@ -183,7 +183,7 @@ def _run_switch(address, own_path, cables):
 
 
 class InterpretedLab:
-    """As `tasuki.cluster.stock_lab.Lab`, with datagram sockets for cables."""
+    """As `tasuki.cluster.stock_lab.RunningLab`, with datagram sockets for cables."""
 
     def __init__(self, fabric, folder):
         self.switches, self._stock = {}, {name: each.stock for name, each in fabric.switches.items()}

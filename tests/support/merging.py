@@ -1,11 +1,11 @@
 """Runs a merge of entries to its end."""
 
 from tasuki.entries import Catalog, Contents, Schema
-from tasuki.entries.edits import Edit, Merged, Mode
+from tasuki.entries.edits import EntriesEdit, Merged, Mode
 from tasuki.entries.merging import merge
 
 
-def merged(latest: Catalog, contents: Contents, edit: Edit) -> Merged:
+def merged(latest: Catalog, contents: Contents, edit: EntriesEdit) -> Merged:
     return finish(merge(latest, contents, edit))
 
 
@@ -21,4 +21,4 @@ def finish(steps):
 def misfits(contents: Contents, origin: Schema, schema: Schema) -> list[str]:
     """Name the written rows that cannot follow an edit, where no file has any rows."""
     latest, given = Catalog(origin, {}), Catalog(schema, {})
-    return merged(latest, contents, Edit(Mode.MERGE, given, given, latest)).misfits
+    return merged(latest, contents, EntriesEdit(Mode.MERGE, given, given, latest)).misfits

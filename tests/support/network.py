@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tasuki.forwarding import Batch, Changed, Delivery, HangUp, NodeMachine
+from tasuki.forwarding import Changed, Delivery, HangUp, NodeMachine, PacketBatch
 from tasuki.forwarding.packets import record, split_records
 
 _HEADER = struct.Struct("!6xIHHQ")
@@ -203,7 +203,7 @@ class Network:
         item = queue.popleft()
         if not queue:
             del self.queues[sender, receiver]
-        if isinstance(item, Batch):
+        if isinstance(item, PacketBatch):
             self.nodes[receiver].receive_packets(sender, item.records)
         else:
             self.nodes[receiver].receive(sender, item)

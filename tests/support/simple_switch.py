@@ -17,10 +17,10 @@ import pytest
 
 from tasuki.p4 import (
     FAN_OUT_TABLES,
+    ControlFlow,
     Entries,
     Interpreter,
     MulticastGroup,
-    Pipeline,
     Program,
     Table,
     dump_program,
@@ -138,11 +138,11 @@ def with_const_entries(program: Program, entries: Entries) -> Program:
         rows = table.const_entries or held.rows
         return replace(table, default=held.default or table.default, const_entries=rows, selector=None)
 
-    def filled(pipeline: Pipeline) -> Pipeline:
+    def filled(pipeline: ControlFlow) -> ControlFlow:
         nodes = {
             name: fill(node) if isinstance(node, Table) else node for name, node in pipeline.nodes.items()
         }
-        return Pipeline(pipeline.start, nodes)
+        return ControlFlow(pipeline.start, nodes)
 
     return replace(program, ingress=filled(program.ingress), egress=filled(program.egress))
 

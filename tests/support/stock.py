@@ -15,11 +15,11 @@ from tasuki import p4, stock
 from tasuki.cluster.stock_lab import missing_programs, running_lab, with_stock_switches
 from tasuki.fabric import load_fabric
 from tasuki.split import ALL_PASSES
-from tasuki.stock import LinkHeader, Order
+from tasuki.stock import LinkHeader, SwitchOrder
 from tasuki.stock.base import EntryWord
-from tasuki.stock.rows import Room, TableRows
+from tasuki.stock.rows import TableRoom, TableRows
 from tasuki.stock_agent.segments import Image
-from tasuki.stock_agent.switch import Switch
+from tasuki.stock_agent.switch import DrivenSwitch
 from tests.support.chains import loaded, split_at_random
 from tests.support.interpreted_switch import interpreted_lab
 from tests.support.simple_switch import Packets, interpret
@@ -48,7 +48,7 @@ def one_switch(lab):
         fabric = with_stock_switches(load_fabric(keys), folder)
         with (
             lab(fabric, folder),
-            closing(Switch(fabric.switches["only"].stock, lambda: None, pytest.fail)) as switch,
+            closing(DrivenSwitch(fabric.switches["only"].stock, lambda: None, pytest.fail)) as switch,
         ):
             yield switch
 
@@ -61,7 +61,7 @@ def write(switch, updates):
 def run(switch, slot, port, frame, *, replica=1, revision=0):
     """Return the port and the frame that a segment makes of a packet, or None if it drops the packet."""
     word = EntryWord(0, 1, slot.number, port, replica)
-    switch.order(LinkHeader(tag=1, order=Order.SET), word.pack())
+    switch.order(LinkHeader(tag=1, order=SwitchOrder.SET), word.pack())
     switch.inject(LinkHeader(1, 1, revision), frame)
     switch.settle()
     header, body = switch.frames.popleft() if switch.frames else (None, None)
@@ -75,7 +75,7 @@ def send(switch, tenants):
     for name, (_, entries) in parts.items():
         slot = linked.segments[name]
         for table, held in slot.tables.items():
-            rows = TableRows(Room(held), 1)
+            rows = TableRows(TableRoom(held), 1)
             write(switch, rows.apply(0, rows.first_rows(entries.of(table))))
         for register, cells in entries.presets.items():
             Image(switch).store(slot.arrays[register], cells)

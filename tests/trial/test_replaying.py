@@ -11,7 +11,7 @@ import pytest
 from tasuki import p4, trial
 from tasuki.emulator.engine import Cells, Segment
 from tasuki.emulator.engine.sandbox import cells_of
-from tasuki.forwarding.pages import RegisterCopy, Shape
+from tasuki.forwarding.pages import DeclaredShape, RegisterCopy
 from tests.support import commands
 from tests.trial.firewall import (
     EXAMPLES,
@@ -35,7 +35,7 @@ def replay(new: dict, packets: list[dict], old: dict = FIREWALL):
         version = unsplit(keys)
         segment = Segment(version.program)
         arrays = [each for each in version.program.arrays.values() if each.kind == "register"]
-        empty = {each.name: RegisterCopy(Shape(each.bits, each.size), [], {}) for each in arrays}
+        empty = {each.name: RegisterCopy(DeclaredShape(each.bits, each.size), [], {}) for each in arrays}
         return trial.Side(version, partial(segment.sandbox, segment.load_bank(version.entries), empty))
 
     sample = trial.Sample([trial.SampledPacket(each["port"], frame_of(each)) for each in packets], 0, 1.0)
@@ -87,9 +87,9 @@ def test_a_clone_that_is_no_longer_made_is_a_change():
 
 def test_a_version_takes_up_registers_as_a_switch_would():
     cells = Cells(16, 8)
-    cells.take_up(Shape(16, 8), {1: b"\x05", 2: b"\x06"})
+    cells.take_up(DeclaredShape(16, 8), {1: b"\x05", 2: b"\x06"})
     cells.preset({1: b"\x01\x01", 2: b"\x09", 7: b"\x07"})
-    pages, shape, presets = [cells.copy_of(range(8)).packed()], Shape(8, 4), {1: b"\x05", 2: b"\x08"}
+    pages, shape, presets = [cells.copy_of(range(8)).packed()], DeclaredShape(8, 4), {1: b"\x05", 2: b"\x08"}
     copy = cells_of("r", RegisterCopy.taken_up(pages, shape, presets))
     cells.take_up(shape, presets)
     assert copy.nonzero() == cells.nonzero() == {1: 1, 2: 8}

@@ -164,7 +164,7 @@ def test_large_tables_are_looked_up_as_the_reference_interpreter_does():
     version, marks = unsplit(FIREWALL | {"entries": {"table_entries": entries}}), set()
     for port in range(300):
         frame = frame_of(REQUEST | {"dst": f"10.1.2.10:{port}"})
-        [[outcome]] = version.run(1, frame, p4.State())
+        [[outcome]] = version.run(1, frame, p4.ArrayState())
         assert outcome == p4.Interpreter(version.program, version.entries).process(1, frame)
         marks.add(outcome.frame[15])
     assert len(marks) > 20
@@ -181,7 +181,7 @@ def test_packed_rows_are_looked_up_without_decoding_them_all(monkeypatch):
     table = p4.signature_of(plain.program.tables()[name], plain.program)
     packed = unsplit(FIREWALL)
     packed.entries = p4.Entries({**plain.entries.tables, name: p4.TableEntries(PackedRows(held, table))})
-    assert packed.run(1, frame, p4.State()) == plain.run(1, frame, p4.State())
+    assert packed.run(1, frame, p4.ArrayState()) == plain.run(1, frame, p4.ArrayState())
 
 
 def test_placing_offline_refuses_a_deployment_that_fails_its_tests(tmp_path):

@@ -14,7 +14,7 @@ from grpclib.exceptions import GRPCError
 from tasuki.p4runtime.arbitration import PRIMARY_IS_AWAITED
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, connect, relay, service, subscriptions
-from tasuki.wire.p4runtime.relay import Relay, _Session
+from tasuki.wire.p4runtime.relay import Relay, _RelayedStream
 from tests.support.p4runtime import Controller
 from tests.support.waiting import PATIENCE_S
 
@@ -70,7 +70,7 @@ async def test_a_leader_can_tell_a_controller_that_has_left_from_a_relay_that_is
 
 async def test_a_relay_keeps_few_large_packets_for_the_next_leader():
     """A tenant may have 256 streams through one orchestrator."""
-    session, packet = _Session(), p4r.StreamMessageRequest(packet={"payload": bytes(120_000)})
+    session, packet = _RelayedStream(), p4r.StreamMessageRequest(packet={"payload": bytes(120_000)})
     session.requests = asyncio.Queue()
     for _ in range(100):
         session.requests.put_nowait(packet.SerializeToString())
@@ -105,7 +105,7 @@ async def test_a_relay_repeats_to_the_next_leader_only_an_id_that_it_has_seen_he
         async def end(self):
             pass
 
-    session, passing = _Session(responses=asyncio.Queue()), Relay([], None)
+    session, passing = _RelayedStream(responses=asyncio.Queue()), Relay([], None)
     await relay._exchange(session, Upstream(), asyncio.Event())
     monkeypatch.setattr(passing, "_at_leader", seeking := Mock(side_effect=LookupError))
     with pytest.raises(LookupError):
@@ -126,7 +126,7 @@ async def test_a_backup_is_told_nothing_of_a_primary_that_is_awaited_and_returns
         await relay._exchange(session, AsyncMock(__aiter__=answers), asyncio.Event())
         return session.responses.qsize()
 
-    backup, newcomer = _Session(responses=asyncio.Queue()), _Session(responses=asyncio.Queue())
+    backup, newcomer = _RelayedStream(responses=asyncio.Queue()), _RelayedStream(responses=asyncio.Queue())
     assert [await told(backup, held), await told(backup, awaited, held)] == [1, 1]
     assert (await told(newcomer, awaited), newcomer.primarys_id) == (1, None)
 
@@ -161,5 +161,5 @@ async def test_a_subscription_outlasts_any_number_of_leaders_that_each_answer_it
     leader = Mock(call=lambda *_: contextlib.nullcontext(AsyncMock(__aiter__=answers)))
     monkeypatch.setattr(relay, "PATIENCE_S", 0.0)
     monkeypatch.setattr(passing, "_at_leader", lambda _: contextlib.nullcontext(leader))
-    await passing._watch_ports(Mock(_stream=Mock(wrapper=None)), {}, subscriptions.Ports())
+    await passing._watch_ports(Mock(_stream=Mock(wrapper=None)), {}, subscriptions.PortNumbers())
     assert len(terms) == 4

@@ -14,7 +14,7 @@ from tasuki.fabric import Demand, Port, Service, needs_of
 from tasuki.fabric.packing import chain_stages
 from tasuki.p4c import has_p4c
 from tasuki.workload import FAMILIES, PRESETS, RMT, clos, write_workload
-from tasuki.workload.families import Tenant, planted
+from tasuki.workload.families import FamilyTenant, planted
 from tests.support.simple_switch import interpret, needs_simple_switch, run_program
 
 FABRIC = clos(pods=3, racks=2, spines=4)
@@ -30,7 +30,7 @@ each_family = pytest.mark.parametrize(
 
 @cache
 def versions(family, tables=70, count=5):
-    tenant = Tenant("tenant", SERVICE, tables, edits=(), seed=1)
+    tenant = FamilyTenant("tenant", SERVICE, tables, edits=(), seed=1)
     return list(itertools.islice(FAMILIES[family].versions(tenant, FABRIC, Random(tenant.seed)), count))
 
 
@@ -100,11 +100,11 @@ def test_a_planted_answer_that_does_not_hold_is_not_handed_out():
     narrow = replace(RMT, tables_per_stage=1)
     fabric = clos(pods=3, model=narrow)
     with pytest.raises(planted.WrongAnswerError, match="does not fit"):
-        next(planted.versions(Tenant("tenant", SERVICE, 80, edits=(), seed=1), fabric, Random(1)))
+        next(planted.versions(FamilyTenant("tenant", SERVICE, 80, edits=(), seed=1), fabric, Random(1)))
 
 
 def test_planted_routes_are_paths_with_a_switch_for_each_segment_and_share_none():
-    tenants = [Tenant(f"tenant{seed}", SERVICE, 210, edits=(), seed=seed) for seed in range(3)]
+    tenants = [FamilyTenant(f"tenant{seed}", SERVICE, 210, edits=(), seed=seed) for seed in range(3)]
     first, second, third = planted.plant_routes(tenants, FABRIC)
     for tenant in (first, second):
         assert tenant.service.max_hops == len(set(tenant.route)) == 5

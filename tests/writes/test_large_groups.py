@@ -9,23 +9,23 @@ from tasuki.emulator.engine import Segment
 from tasuki.entries import (
     Code,
     Contents,
-    Group,
-    Kind,
-    Member,
+    ItemKind,
+    ProfileMember,
     Rejection,
     Schema,
+    SelectorGroup,
     Space,
     TableEntry,
     Update,
     Verb,
 )
 from tasuki.forwarding.feeds import Feed, take_feed
-from tasuki.writes.log import Log, record_of
-from tasuki.writes.versions import JointTransaction, Version
+from tasuki.writes.log import WriteLog, record_of
+from tasuki.writes.versions import JointTransaction, VersionEntries
 from tests.support.merging import misfits
 from tests.support.programs import samples
 
-ROWS = Space(Kind.ROW, "table")
+ROWS = Space(ItemKind.ROW, "table")
 INSERT, MODIFY, DELETE = Verb.INSERT, Verb.MODIFY, Verb.DELETE
 
 
@@ -40,11 +40,11 @@ def selecting(wide_words=0):
 
 
 def member(number):
-    return Member("ecmp", 1, p4.Call("answer", (number,)))
+    return ProfileMember("ecmp", 1, p4.Call("answer", (number,)))
 
 
 def group(weight=4096):
-    return Group("ecmp", 1, ((1, weight),))
+    return SelectorGroup("ecmp", 1, ((1, weight),))
 
 
 def row(key, **action):
@@ -62,7 +62,7 @@ class Leader:
 
     def write(self, *updates):
         """Return the code of each update that is rejected."""
-        transaction, codes = JointTransaction(Version("", self.schema, 1, self.contents), []), []
+        transaction, codes = JointTransaction(VersionEntries("", self.schema, 1, self.contents), []), []
 
         def decide():
             for order, update in enumerate(updates):
@@ -109,7 +109,7 @@ def test_a_write_keeps_only_the_last_value_that_it_gives_each_item():
 def test_a_write_whose_values_were_folded_is_taken_back_whole():
     leader = Leader().with_rows_of_one_group(2)
     before = {space: dict(held) for space, held in leader.contents.spaces.items()}
-    transaction = JointTransaction(Version("", leader.schema, 1, leader.contents), [])
+    transaction = JointTransaction(VersionEntries("", leader.schema, 1, leader.contents), [])
     updates = [
         (MODIFY, member(2)),
         (DELETE, row(0)),
@@ -179,7 +179,7 @@ def test_a_switch_has_room_for_all_the_lists_that_a_minute_of_writes_may_leave()
 
 def test_a_log_is_compacted_for_the_room_that_its_groups_take_however_small_its_records():
     (leader := Leader()).write((INSERT, member(1)))
-    log = Log(leader.records)
+    log = WriteLog(leader.records)
     assert not log.is_worth_compacting(1)
     log.unlogged_bytes = 100 << 20
     assert log.is_worth_compacting(1)

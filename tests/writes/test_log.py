@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from tasuki.control.pacing import in_steps
-from tasuki.entries import Change, Kind, Space, TableEntry, Update, Verb
+from tasuki.entries import ItemChange, ItemKind, Space, TableEntry, Update, Verb
 from tasuki.errors import QuotaError
 from tasuki.p4 import Call, Masked
 from tasuki.writes import Rates, Repeatable, Write, log, rates
@@ -76,11 +76,11 @@ def test_a_receipt_takes_little_room_for_the_updates_that_were_rejected():
 
 
 def test_a_load_is_not_compacted_until_its_rows_are_written_again():
-    def record(revision: int, is_new: bool) -> log.Record:
-        changes = [Change(b"key %d" % number, b"value", is_new or number != 7) for number in range(5000)]
-        return log.record_of(revision, {Space(Kind.ROW, "routes"): changes})
+    def record(revision: int, is_new: bool) -> log.FeedRecord:
+        changes = [ItemChange(b"key %d" % number, b"value", is_new or number != 7) for number in range(5000)]
+        return log.record_of(revision, {Space(ItemKind.ROW, "routes"): changes})
 
-    loaded = log.Log()
+    loaded = log.WriteLog()
     loaded.append(record(1, is_new=True))
     assert not loaded.is_worth_compacting(1)
     loaded.append(record(2, is_new=False))
@@ -90,11 +90,11 @@ def test_a_load_is_not_compacted_until_its_rows_are_written_again():
 @pytest.mark.parametrize("lasting_rows", [0, 20_000])
 @pytest.mark.parametrize(("batch", "row_bytes"), [(4000, 60), (20, 8000), (3, 60_000), (50, 40)])
 def test_the_log_stays_level_while_rows_come_and_go_in_separate_writes(lasting_rows, batch, row_bytes):
-    written, revisions, sizes = log.Log(), itertools.count(1), []
+    written, revisions, sizes = log.WriteLog(), itertools.count(1), []
 
     def write(numbers: range, value: bytes | None) -> None:
-        changes = [Change(b"key %d" % number, value, is_new=value is not None) for number in numbers]
-        written.append(log.record_of(revision := next(revisions), {Space(Kind.ROW, "flows"): changes}))
+        changes = [ItemChange(b"key %d" % number, value, is_new=value is not None) for number in numbers]
+        written.append(log.record_of(revision := next(revisions), {Space(ItemKind.ROW, "flows"): changes}))
         if written.is_worth_compacting(revision):
             written.replace(revision, log.compact(written.through(revision)))
         sizes.append(sum(record.size_bytes for record in written.records))
@@ -118,7 +118,11 @@ def test_every_log_of_every_deployment_is_compacted_while_all_are_busy_and_compa
         waiting.append(each) if isinstance(each, Compact) else carry_out(each)
     )
     # A version behind a pause has a second log, which gets the same writes.
-    seconds, values, compacted = {writes.id: log.Log() for writes in deployments}, itertools.count(1), set()
+    seconds, values, compacted = (
+        {writes.id: log.WriteLog() for writes in deployments},
+        itertools.count(1),
+        set(),
+    )
     for writes in deployments:
         writes._coming = (99, SCHEMA)
         writes.logs[99] = seconds[writes.id]

@@ -4,15 +4,15 @@ from random import Random
 
 import pytest
 
-from tasuki.entries import Kind, Space
-from tasuki.forwarding.feeds import PIECE_BYTES, Assembly, Fed, Feed, Record, piece_of
+from tasuki.entries import ItemKind, Space
+from tasuki.forwarding.feeds import PIECE_BYTES, Fed, Feed, FeedAssembly, FeedRecord, piece_of
 
 
 def large_feed(number, random):
     def record(revision):
         sizes = random.choices([1, PIECE_BYTES // 3, PIECE_BYTES, PIECE_BYTES + 1], k=3)
-        return Record(
-            revision, {Space(Kind.ROW, f"t{n}"): random.randbytes(each) for n, each in enumerate(sizes)}
+        return FeedRecord(
+            revision, {Space(ItemKind.ROW, f"t{n}"): random.randbytes(each) for n, each in enumerate(sizes)}
         )
 
     return Feed(
@@ -21,7 +21,7 @@ def large_feed(number, random):
         0,
         3,
         6,
-        (record(4), record(5), Record(6, {Space(Kind.ROW, "t"): bytes(PIECE_BYTES)})),
+        (record(4), record(5), FeedRecord(6, {Space(ItemKind.ROW, "t"): bytes(PIECE_BYTES)})),
         2,
         5,
     )
@@ -29,7 +29,7 @@ def large_feed(number, random):
 
 @pytest.mark.parametrize("seed", range(10))
 def test_a_feed_is_reassembled_whole_despite_stray_pieces_of_itself_and_of_an_earlier_feed(seed):
-    random, assembly = Random(seed), Assembly()
+    random, assembly = Random(seed), FeedAssembly()
     earlier, feed = large_feed(7, random), large_feed(8, random)
     outcome, wanted, strays = None, 0, 6
     while not isinstance(outcome, Feed) or outcome.number != feed.number:

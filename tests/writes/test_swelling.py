@@ -7,11 +7,22 @@ from dataclasses import replace
 import pytest
 
 from tasuki import p4
-from tasuki.entries import Catalog, Code, Contents, Group, Kind, Member, Schema, Space, Update, read_write
+from tasuki.entries import (
+    Catalog,
+    Code,
+    Contents,
+    ItemKind,
+    ProfileMember,
+    Schema,
+    SelectorGroup,
+    Space,
+    Update,
+    read_write,
+)
 from tasuki.errors import InputError
 from tasuki.writes import Write
-from tasuki.writes.log import Log
-from tasuki.writes.versions import JointTransaction, Version
+from tasuki.writes.log import WriteLog
+from tasuki.writes.versions import JointTransaction, VersionEntries
 from tests.simulator.writes import SCHEMA, WritingWorld
 from tests.support.programs import samples
 from tests.writes.test_large_groups import DELETE, INSERT, MODIFY, Leader, member, row
@@ -37,13 +48,13 @@ def with_wide_keys(leader):
 
 def test_a_small_row_counts_for_the_room_that_its_tables_widest_action_gives_it():
     leader = with_one_table(Leader(4000))
-    transaction = JointTransaction(Version("", leader.schema, 1, Contents()), [])
+    transaction = JointTransaction(VersionEntries("", leader.schema, 1, Contents()), [])
     pair = [leader.schema.check(Update(verb, row(1, calls=(ANSWER,)))) for verb in (INSERT, DELETE)]
     for update in pair * 1000:
         list(transaction.apply(update, 0))
     assert transaction.size_bytes > 1000 * 4000 * 8
     assert not leader.write((INSERT, row(1, calls=(ANSWER,))))
-    assert Log(leader.records, unlogged_bytes=transaction.unlogged_bytes).is_worth_compacting(1)
+    assert WriteLog(leader.records, unlogged_bytes=transaction.unlogged_bytes).is_worth_compacting(1)
     assert Code.RESOURCE_EXHAUSTED in leader.write(
         *[(v, row(2, calls=(ANSWER,))) for v in (INSERT, DELETE)] * 10_000
     )
@@ -51,7 +62,7 @@ def test_a_small_row_counts_for_the_room_that_its_tables_widest_action_gives_it(
 
 def test_an_ordinary_row_counts_for_no_padding():
     leader = with_one_table(Leader(2))
-    transaction = JointTransaction(Version("", leader.schema, 1, Contents()), [])
+    transaction = JointTransaction(VersionEntries("", leader.schema, 1, Contents()), [])
     list(transaction.apply(leader.schema.check(Update(INSERT, row(1, calls=(ANSWER,)))), 0))
     assert transaction.changes()
     assert transaction.unlogged_bytes == 0
@@ -83,12 +94,16 @@ def test_const_entries_count_with_the_names_of_their_actions(monkeypatch):
 
 def with_members(count):
     leader = Leader()
-    assert not leader.write(*((INSERT, Member("ecmp", number, ANSWER)) for number in range(1, count + 1)))
+    assert not leader.write(
+        *((INSERT, ProfileMember("ecmp", number, ANSWER)) for number in range(1, count + 1))
+    )
     return leader
 
 
 def large_groups(count):
-    return [Group("ecmp", number, tuple((each, 1) for each in range(1, 1001))) for number in range(count)]
+    return [
+        SelectorGroup("ecmp", number, tuple((each, 1) for each in range(1, 1001))) for number in range(count)
+    ]
 
 
 def test_large_groups_are_deleted_a_few_at_a_time():
@@ -100,11 +115,11 @@ def test_large_groups_are_deleted_a_few_at_a_time():
 
 def test_large_groups_are_taken_back_a_few_at_a_time():
     leader = with_members(1000)
-    transaction = JointTransaction(Version("", leader.schema, 1, leader.contents), [])
+    transaction = JointTransaction(VersionEntries("", leader.schema, 1, leader.contents), [])
     for group in large_groups(30):
         list(transaction.apply(leader.schema.check(Update(INSERT, group)), 0))
     assert len(list(transaction.roll_back())) >= 10
-    assert not leader.contents.spaces[Space(Kind.GROUP, "ecmp")]
+    assert not leader.contents.spaces[Space(ItemKind.GROUP, "ecmp")]
     assert leader.contents.groups_bytes(leader.schema) == 0
 
 

@@ -4,15 +4,15 @@ import json
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Update, View, items
-from tasuki.writes.versions import JointTransaction, Version
+from tasuki.entries import Contents, ContentsView, ItemKind, Schema, Space, TableEntry, Update, items
+from tasuki.writes.versions import JointTransaction, VersionEntries
 from tests.support import externs
 from tests.writes.test_large_groups import DELETE, INSERT, MODIFY, group, member, row, selecting
 
 
 def write(schema: Schema, lineages: list[Contents], *updates) -> None:
     """The latest lineage comes first."""
-    latest, *others = (Version("", schema, id(each), each) for each in lineages)
+    latest, *others = (VersionEntries("", schema, id(each), each) for each in lineages)
     transaction, outcomes = JointTransaction(latest, others), []
 
     def decide():
@@ -27,7 +27,7 @@ def test_a_row_that_only_the_serving_version_has_follows_its_member_and_keeps_it
     (_, schema), serving, held = selecting(), Contents(), Contents()
 
     def met() -> tuple[p4.Call, ...]:
-        return View(schema, serving).entries(["table"]).of("table").rows[0].calls
+        return ContentsView(schema, serving).entries(["table"]).of("table").rows[0].calls
 
     write(schema, [serving], (INSERT, member(11)), (INSERT, group(1)), (INSERT, row(1)))
     write(schema, [held, serving], (INSERT, member(11)), (INSERT, group(1)), (MODIFY, member(22)))
@@ -47,7 +47,7 @@ def test_a_rated_row_gets_a_cell_that_is_free_in_each_version():
 
     write(schema, [serving], (INSERT, rated(1)))
     write(schema, [held, serving], (INSERT, rated(2)))
-    rates = serving.spaces[Space(Kind.ROW, schema.tables["ingress.hosts"].rates_table)]
+    rates = serving.spaces[Space(ItemKind.ROW, schema.tables["ingress.hosts"].rates_table)]
     assert len({p4.cell_in(items.calls_in(value)[0]) for value in rates.values()}) == 2
 
 
@@ -55,9 +55,9 @@ def test_a_members_write_gives_the_serving_version_none_of_the_held_ones_rows():
     (_, schema), serving, held = selecting(), Contents(), Contents()
     write(schema, [held], (INSERT, member(11)), (INSERT, group(1)), (INSERT, row(1)))
     write(schema, [held, serving], (MODIFY, member(22)))
-    assert not View(schema, serving).entries(["table"]).of("table").rows
+    assert not ContentsView(schema, serving).entries(["table"]).of("table").rows
     write(schema, [held, serving], (INSERT, row(2)), (MODIFY, member(33)))
-    (written,) = View(schema, serving).entries(["table"]).of("table").rows
+    (written,) = ContentsView(schema, serving).entries(["table"]).of("table").rows
     assert (written.match, written.calls) == (row(2).match, (member(33).call,))
 
 
@@ -66,10 +66,10 @@ def test_a_row_is_refused_if_the_member_that_it_brings_does_not_fit_the_serving_
     write(schema, [held], (INSERT, member(11)), (INSERT, group(1)))
     table = schema.tables["table"]
     narrow = {name: tuple(replace(each, bits=1) for each in given) for name, given in table.actions.items()}
-    older = Version(
+    older = VersionEntries(
         "version 1", replace(schema, tables={"table": replace(table, actions=narrow)}), 1, serving
     )
-    transaction, outcomes = JointTransaction(Version("", schema, 2, held), [older]), []
+    transaction, outcomes = JointTransaction(VersionEntries("", schema, 2, held), [older]), []
 
     def decide():
         outcomes.append((yield from transaction.apply(schema.check(Update(INSERT, row(1))), 5)))
@@ -92,8 +92,8 @@ def test_a_rated_row_fits_a_smaller_table_whatever_cell_it_has_in_the_latest():
 
     large, latest = schema_of(64), Contents()
     write(large, [latest], *((INSERT, rated(address)) for address in range(63)))
-    coming = Version("coming", schema_of(2), 2, Contents())
-    transaction, outcomes = JointTransaction(Version("", large, 1, latest), [coming]), []
+    coming = VersionEntries("coming", schema_of(2), 2, Contents())
+    transaction, outcomes = JointTransaction(VersionEntries("", large, 1, latest), [coming]), []
 
     def decide():
         outcomes.append((yield from transaction.apply(large.check(Update(INSERT, rated(99))), 99)))

@@ -12,7 +12,7 @@ import typer
 from tasuki.cli.exits import ExitCode
 
 if TYPE_CHECKING:
-    from tasuki.offline import Plan
+    from tasuki.offline import WorkloadPlan
 
 DEFAULT_TIME_LIMIT_S = 30.0
 START_AND_EXIT_S = 1.3
@@ -87,7 +87,7 @@ def place(
         raise typer.Exit(ExitCode.REFUSED)
 
 
-def _link(plan: "Plan", switches: Iterable[str], out: Path) -> bool:
+def _link(plan: "WorkloadPlan", switches: Iterable[str], out: Path) -> bool:
     """Return whether every deployment of the plan could be linked."""
     from tasuki.offline.linking import LINKED_FOLDER, write_linked
 
@@ -98,7 +98,7 @@ def _link(plan: "Plan", switches: Iterable[str], out: Path) -> bool:
     return not refusals
 
 
-def _report(plan: "Plan", switches: int) -> None:
+def _report(plan: "WorkloadPlan", switches: int) -> None:
     from rich.console import Console
     from rich.table import Column, Table
 

@@ -17,7 +17,7 @@ from tasuki.errors import ConflictError, DamagedError, InputError, NotFoundError
 if TYPE_CHECKING:
     from tasuki.client import Client
     from tasuki.cluster.layout.blueprint import Blueprint
-    from tasuki.control.recovery import Loss
+    from tasuki.control.recovery import LostBlob
     from tasuki.store import Backup, Store
 
 T = TypeVar("T")
@@ -329,7 +329,7 @@ def _summary(copy: "Backup") -> str:
     return f"{len(copy.values)} records and {blobs} blobs of epoch {copy.epoch}"
 
 
-def _damaged(verdict: str, lost: list["Loss"], remedy: str) -> DamagedError:
+def _damaged(verdict: str, lost: list["LostBlob"], remedy: str) -> DamagedError:
     return DamagedError("\n  ".join([verdict, *(loss.message for loss in lost)]) + f"\n{remedy}")
 
 

@@ -13,7 +13,7 @@ from tasuki.cli.exits import ExitCode
 
 if TYPE_CHECKING:
     from tasuki.cluster.exercise import Account, Exercise
-    from tasuki.emulator.traffic import Traffic, Version
+    from tasuki.emulator.traffic import Traffic, TrafficVersion
 
 _PROGRESS_S = 1.0
 
@@ -95,7 +95,7 @@ def _conclude(account: "Account", *, as_json: bool, whole: bool) -> None:
 
 
 def _run(
-    exercise: "Exercise", generator: "Traffic", seconds: float, edits: "list[Version]", *, follow: bool
+    exercise: "Exercise", generator: "Traffic", seconds: float, edits: "list[TrafficVersion]", *, follow: bool
 ) -> None:
     from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -116,7 +116,7 @@ def _run(
         edit.result()
 
 
-def _edit(exercise: "Exercise", generator: "Traffic", version: "Version") -> None:
+def _edit(exercise: "Exercise", generator: "Traffic", version: "TrafficVersion") -> None:
     outcome = exercise.edit(generator, version)
     verdict = "was refused" if outcome.live_s is None else f"is live after {outcome.live_s:.2f} s"
     typer.echo(f"edit {outcome.file} {verdict}", err=True)

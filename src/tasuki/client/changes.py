@@ -17,7 +17,7 @@ from tasuki.json_text import parse_json
 from tasuki.p4.faults import names_ending_in
 from tasuki.p4.key_conversion import CannotFollowError, RowKey
 from tasuki.p4.limits import LARGE_ROWS_BYTES, MAX_SIZE
-from tasuki.p4.source_rows import Renumbering
+from tasuki.p4.source_rows import PriorityMap
 
 Key = TypeVar("Key", bound=Hashable)
 Thing = TypeVar("Thing")
@@ -40,7 +40,7 @@ _PROGRAM_PARTS = ("headers", "parser", "deparser", "checksums", "stacks", "error
 
 
 @dataclass(frozen=True, slots=True)
-class Change:
+class DiffLine:
     """One line of a difference: `+` is added, `-` removed and `~` changed."""
 
     sign: Literal["+", "-", "~"]
@@ -50,7 +50,7 @@ class Change:
     """For a source file, its unified diff."""
 
 
-def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
+def changes_from_live(client: Client, name: str, body: bytes) -> list[DiffLine]:
     """List what a document changes, beside the written rows that it `discards`."""
     try:
         latest = client.versions(name)[-1].number
@@ -76,10 +76,10 @@ def _without_chunks(body: bytes, chunks: Sequence[api.RowChunk]) -> Document:
     return keys
 
 
-def discards(plan: api.Plan) -> list[Change]:
+def discards(plan: api.Plan) -> list[DiffLine]:
     """List the written rows that a plan would discard. The leader counts them: there may be millions."""
     counts = sorted(plan.discarded.items())
-    return [Change("-", f"written rows of {name}", f"{count:,} discarded") for name, count in counts]
+    return [DiffLine("-", f"written rows of {name}", f"{count:,} discarded") for name, count in counts]
 
 
 def drift_in_words(drift: Mapping[str, api.Drift]) -> list[str]:
@@ -91,7 +91,7 @@ def drift_in_words(drift: Mapping[str, api.Drift]) -> list[str]:
     return lines
 
 
-def changes_between(client: Client, name: str, old: int, new: int) -> list[Change]:
+def changes_between(client: Client, name: str, old: int, new: int) -> list[DiffLine]:
     """List the differences between two versions. No row is removed by versions that all keep entries."""
 
     def document(number: int) -> Document:
@@ -112,7 +112,7 @@ def changes(
     keeps_entries: bool = False,
     last_file: Document | None = None,
     has_all_rows: bool = True,
-) -> list[Change]:
+) -> list[DiffLine]:
     """List the differences in program, entries and ports between two documents, with both given inline.
 
     If the new one `keeps_entries`, only its new tables take its rows, and its settings add to the old ones.
@@ -136,8 +136,8 @@ def changes(
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
         *_of_externs(*(p4.load_externs(msgspec.json.encode(each["program"])) for each in (old, new))),
         *_of_profiles(*(p4.load_profiles(msgspec.json.encode(each["program"])) for each in (old, new))),
-        *([] if old.get("cookie") == new.get("cookie") else [Change("~", "cookie")]),
-        *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
+        *([] if old.get("cookie") == new.get("cookie") else [DiffLine("~", "cookie")]),
+        *([] if old.get("p4info") == new.get("p4info") else [DiffLine("~", "P4Info")]),
         *_of_owned_tables(*(set(each.get("owned_tables") or ()) for each in (old, new))),
         *_of_entries(before, after, programs, has_all_rows=has_all_rows),
         *_of_settings(*settings),
@@ -146,18 +146,18 @@ def changes(
     ]
 
 
-def _of_sources(old: Mapping[str, str], new: Mapping[str, str]) -> Iterator[Change]:
+def _of_sources(old: Mapping[str, str], new: Mapping[str, str]) -> Iterator[DiffLine]:
     """A version that was sent as JSON has no sources, and then there is nothing to compare."""
     for name in sorted(old.keys() | new.keys()) if old and new else ():
         before, after = (each.get(name, "").splitlines() for each in (old, new))
         if lines := tuple(difflib.unified_diff(before, after, lineterm="", n=2))[2:]:
-            yield Change(
+            yield DiffLine(
                 "+" if name not in old else "~" if name in new else "-", f"source {name}", lines=lines
             )
 
 
-def _of_owned_tables(old: set[str], new: set[str]) -> list[Change]:
-    return [Change("+" if name in new else "-", f"owned table {name}") for name in sorted(old ^ new)]
+def _of_owned_tables(old: set[str], new: set[str]) -> list[DiffLine]:
+    return [DiffLine("+" if name in new else "-", f"owned table {name}") for name in sorted(old ^ new)]
 
 
 def _taking_rows(document: Document, compared: Iterable[Document]) -> Any:
@@ -182,14 +182,14 @@ def _compare(
     new: Mapping[Key, Thing],
     kind: str,
     differences: Callable[[Thing, Thing], list[str]],
-) -> Iterator[Change]:
+) -> Iterator[DiffLine]:
     for key in {**old, **new}:
         if key not in old:
-            yield Change("+", f"{kind} {key}")
+            yield DiffLine("+", f"{kind} {key}")
         elif key not in new:
-            yield Change("-", f"{kind} {key}")
+            yield DiffLine("-", f"{kind} {key}")
         elif found := differences(old[key], new[key]):
-            yield Change("~", f"{kind} {key}", ", ".join(found))
+            yield DiffLine("~", f"{kind} {key}", ", ".join(found))
 
 
 def _values_of(*names: str) -> Callable[[Any, Any], list[str]]:
@@ -202,7 +202,7 @@ def _values_of(*names: str) -> Callable[[Any, Any], list[str]]:
     return differences
 
 
-def _of_programs(old: p4.Program, new: p4.Program) -> Iterator[Change]:
+def _of_programs(old: p4.Program, new: p4.Program) -> Iterator[DiffLine]:
     def differences(before: p4.Table, after: p4.Table) -> list[str]:
         widths = {key.name: old.bits(key.field) for key in before.keys}
         return _table_differences(before, after) + [
@@ -216,26 +216,26 @@ def _of_programs(old: p4.Program, new: p4.Program) -> Iterator[Change]:
     yield from _compare(old.arrays, new.arrays, "array", _values_of("kind", "size", "bits"))
     for part in _PROGRAM_PARTS:
         if getattr(old, part) != getattr(new, part):
-            yield Change("~", part)
+            yield DiffLine("~", part)
     for part in ("ingress", "egress"):
         if _outline(getattr(old, part)) != _outline(getattr(new, part)):
-            yield Change("~", part, "its control flow, or statements outside tables")
+            yield DiffLine("~", part, "its control flow, or statements outside tables")
 
 
-def _of_externs(old: p4.Externs, new: p4.Externs) -> Iterator[Change]:
+def _of_externs(old: p4.ProgramExterns, new: p4.ProgramExterns) -> Iterator[DiffLine]:
     """Compare what a program that is loaded with no entries has lost: units, sizes and digests' fields."""
     for name in sorted(old.meters.keys() & new.meters.keys()):
         if found := _values_of("type")(old.meters[name], new.meters[name]):
-            yield Change("~", f"meter {name}", ", ".join(found))
+            yield DiffLine("~", f"meter {name}", ", ".join(found))
     for name in sorted(old.digests.keys() & new.digests.keys()):
         if old.digests[name].elements != new.digests[name].elements:
-            yield Change("~", f"digest {name}", "other fields")
+            yield DiffLine("~", f"digest {name}", "other fields")
     for name in sorted(old.value_sets.keys() & new.value_sets.keys()):
         if found := _values_of("max_size")(old.value_sets[name], new.value_sets[name]):
-            yield Change("~", f"value set {name}", ", ".join(found))
+            yield DiffLine("~", f"value set {name}", ", ".join(found))
 
 
-def _of_profiles(old: Iterable[p4.ActionProfile], new: Iterable[p4.ActionProfile]) -> Iterator[Change]:
+def _of_profiles(old: Iterable[p4.ActionProfile], new: Iterable[p4.ActionProfile]) -> Iterator[DiffLine]:
     before, after = ({profile.name: profile for profile in each} for each in (old, new))
     return _compare(before, after, "action profile", _values_of("max_size", "tables"))
 
@@ -249,7 +249,7 @@ def _table_differences(old: p4.Table, new: p4.Table) -> list[str]:
     return [words for part, words in _TABLE_PARTS.items() if getattr(old, part) != getattr(new, part)]
 
 
-def _outline(pipeline: p4.Pipeline) -> list[object]:
+def _outline(pipeline: p4.ControlFlow) -> list[object]:
     """Describe a pipeline without the names that p4c made up, and without the insides of named tables."""
     position: dict[str | None, int] = {name: index for index, name in enumerate(pipeline.nodes)}
     outline: list[object] = [position.get(pipeline.start)]
@@ -286,7 +286,7 @@ def _nameless(table: p4.Table) -> p4.Table:
     return replace(table, name="", actions=actions, default=default, next=None)
 
 
-def _of_settings(old: p4.Settings, new: p4.Settings) -> Iterator[Change]:
+def _of_settings(old: p4.Settings, new: p4.Settings) -> Iterator[DiffLine]:
     def differences(before: object, after: object) -> list[str]:
         return [] if before == after else ["other values"]
 
@@ -300,7 +300,7 @@ def _under_new_keys(
 ) -> dict[RowKey, Thing]:
     """Give each row that follows an edit of its table's keys the key that it has among the new rows."""
     old, new = (p4.signature_of(each.tables()[table], each) for each in programs)
-    if not (renumbering := Renumbering(old, new)).is_needed and old.keys == new.keys:
+    if not (renumbering := PriorityMap(old, new)).is_needed and old.keys == new.keys:
         return rows
     followed: dict[RowKey, Thing] = {}
     for place, (key, row) in enumerate(rows.items()):
@@ -316,7 +316,7 @@ def _under_new_keys(
 
 def _of_entries(
     old: p4.Entries, new: p4.Entries, programs: Sequence[p4.Program], *, has_all_rows: bool
-) -> Iterator[Change]:
+) -> Iterator[DiffLine]:
     for table in sorted({*old.tables, *new.tables}):
         before, after = old.of(table), new.of(table)
         was = {(row.match, row.priority): (row.calls, row.idle_timeout_ns) for row in before.rows}
@@ -336,19 +336,19 @@ def _of_entries(
         if details:
             sign: Literal["-", "~"] = "-" if was and not now and has_all_rows else "~"
             total = f"; {len(now):,} in all" if has_all_rows else ""
-            yield Change(sign, f"entries of {table}", ", ".join(details) + total)
+            yield DiffLine(sign, f"entries of {table}", ", ".join(details) + total)
     for register in sorted({*old.presets, *new.presets}):
         if old.presets.get(register) != new.presets.get(register):
             had, given = old.presets.get(register, {}), new.presets.get(register)
             count = 0 if given is None else len({index for index, _ in had.items() ^ given.items()})
-            yield Change("~", f"presets of {register}", f"it sets {count:,} of its cells" if count else "")
+            yield DiffLine("~", f"presets of {register}", f"it sets {count:,} of its cells" if count else "")
 
 
-def _of_services(old: Service, new: Service) -> Iterator[Change]:
+def _of_services(old: Service, new: Service) -> Iterator[DiffLine]:
     ports = ({port.port: port for port in service.ports} for service in (old, new))
     yield from _compare(next(ports), next(ports), "port", _values_of("endpoint", "vni", "deliver_to"))
     demands = ({f"{row.from_port} → {row.to_port}": row for row in service.demand} for service in (old, new))
     yield from _compare(next(demands), next(demands), "demand", _values_of("pps", "packet_bytes", "fan_out"))
     settings = [field.name for field in fields(Service) if field.name not in ("ports", "demand")]
     for difference in _values_of(*settings)(old, new):
-        yield Change("~", difference)
+        yield DiffLine("~", difference)

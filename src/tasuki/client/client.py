@@ -15,7 +15,7 @@ import pydantic
 
 from tasuki import api
 from tasuki.client.chunks import as_stored, with_chunks_named
-from tasuki.client.transport import Request, Transport
+from tasuki.client.transport import HttpRequest, Transport
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.p4 import require_within_limits
@@ -107,13 +107,13 @@ class Client:
             "undo_if_traffic_falls": undo_if_traffic_falls,
             "watch_s": watch_s,
         }
-        whole = Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
+        whole = HttpRequest("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
         whole = replace(whole, on_progress=on_progress)
         if idempotency_key:  # A repeat must be the same request, whichever version is the latest by then.
             return self._ask(api.Acknowledgement, whole)
         return self._send_deployment(api.Acknowledgement, name, whole)
 
-    def _send_deployment(self, kind: type[Answer], name: str, whole: Request) -> Answer:
+    def _send_deployment(self, kind: type[Answer], name: str, whole: HttpRequest) -> Answer:
         if whole.body and len(whole.body) >= LARGE_ROWS_BYTES:
             require_within_limits(size_bytes=len(whole.body))
             with contextlib.suppress(NotFoundError):  # There is no such version, or no longer.
@@ -152,7 +152,7 @@ class Client:
         path = _path("deployments", name, "versions", str(version))
         options = {"with_kept_settings": with_kept_settings, "file": file}
         query = {option: "true" for option, is_set in options.items() if is_set}
-        return self._transport.send(Request("GET", path, SOLVE_TIMEOUT_S, None, query))
+        return self._transport.send(HttpRequest("GET", path, SOLVE_TIMEOUT_S, None, query))
 
     def program_json(self, name: str) -> bytes:
         """Return what p4c wrote for the latest version."""
@@ -172,7 +172,7 @@ class Client:
             {"base_version": base_version, "reject": "true" if reject else None},
         )
         return self._ask(
-            api.Acknowledgement, Request("POST", path, SOLVE_TIMEOUT_S, None, query, uuid.uuid4().hex)
+            api.Acknowledgement, HttpRequest("POST", path, SOLVE_TIMEOUT_S, None, query, uuid.uuid4().hex)
         )
 
     def plan(self, name: str, body: bytes, *, replay_s: float | None = None) -> api.Plan:
@@ -182,25 +182,25 @@ class Client:
         """
         query = {} if replay_s is None else {"replay": "true", "replay_s": str(replay_s)}
         path = _path("deployments", name, "plan")
-        return self._send_deployment(api.Plan, name, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
+        return self._send_deployment(api.Plan, name, HttpRequest("POST", path, SOLVE_TIMEOUT_S, body, query))
 
     def explain_document(self, name: str, body: bytes) -> api.Explanation:
         """Explain a deployment that has not been submitted."""
         path = _path("deployments", name, "plan", "explanation")
-        return self._ask(api.Explanation, Request("POST", path, SOLVE_TIMEOUT_S, body))
+        return self._ask(api.Explanation, HttpRequest("POST", path, SOLVE_TIMEOUT_S, body))
 
     def trace_document(self, name: str, body: bytes, packet: api.TraceRequest) -> api.Trace:
         """Trace a packet through a deployment that has not been submitted."""
         path = _path("deployments", name, "plan", "trace")
         query = {"port": str(packet.port), "frame": packet.frame_bytes().hex()}
-        return self._ask(api.Trace, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
+        return self._ask(api.Trace, HttpRequest("POST", path, SOLVE_TIMEOUT_S, body, query))
 
     def plan_together(self, bodies: Mapping[str, bytes]) -> list[api.Plan]:
         """Plan each deployment, by its name, as if the earlier ones that fit were live."""
         keys = {name: msgspec.json.decode(body, type=dict[str, msgspec.Raw]) for name, body in bodies.items()}
         content = msgspec.json.encode({"deployments": [{**own, "name": name} for name, own in keys.items()]})
         timeout_s = len(bodies) * SOLVE_TIMEOUT_S
-        return self._ask(list[api.Plan], Request("POST", _path("plans"), timeout_s, content))
+        return self._ask(list[api.Plan], HttpRequest("POST", _path("plans"), timeout_s, content))
 
     def wait_until_live(
         self,
@@ -225,7 +225,7 @@ class Client:
             )
 
         deadline_s = time.monotonic() + timeout_s
-        request = Request(
+        request = HttpRequest(
             "GET",
             _path("deployments", name),
             READ_TIMEOUT_S,
@@ -272,7 +272,7 @@ class Client:
 
     def undelete(self, name: str) -> api.Acknowledgement:
         return self._ask(
-            api.Acknowledgement, Request("POST", _path("deleted", name, "restore"), _LONG_TIMEOUT_S)
+            api.Acknowledgement, HttpRequest("POST", _path("deleted", name, "restore"), _LONG_TIMEOUT_S)
         )
 
     def purge(self, name: str) -> None:
@@ -281,12 +281,14 @@ class Client:
 
     def restore_from_backup(self, name: str, parcel: bytes) -> api.Acknowledgement:
         return self._ask(
-            api.Acknowledgement, Request("PUT", _path("restored", name), _LONG_TIMEOUT_S, parcel)
+            api.Acknowledgement, HttpRequest("PUT", _path("restored", name), _LONG_TIMEOUT_S, parcel)
         )
 
     def keep_versions(self, name: str, count: int) -> None:
         content = msgspec.json.encode({"kept_versions": count})
-        self._transport.send(Request("PUT", _path("deployments", name, "history"), SOLVE_TIMEOUT_S, content))
+        self._transport.send(
+            HttpRequest("PUT", _path("deployments", name, "history"), SOLVE_TIMEOUT_S, content)
+        )
 
     def pause(self, name: str) -> None:
         self._do("POST", "deployments", name, "pause")
@@ -299,7 +301,7 @@ class Client:
 
     def rollouts(self, name: str) -> list[api.Rollout]:
         """Return the waves of switches of a deployment's latest versions, oldest first."""
-        request = Request("GET", _path("rollouts"), READ_TIMEOUT_S, query={"deployment": name})
+        request = HttpRequest("GET", _path("rollouts"), READ_TIMEOUT_S, query={"deployment": name})
         return self._ask(list[api.Rollout], request)
 
     def version_before(self, name: str, number: int) -> int:
@@ -320,7 +322,9 @@ class Client:
 
     def explain(self, name: str, *, version: int | None = None) -> api.Explanation:
         path = _path("deployments", name, "explanation")
-        return self._ask(api.Explanation, Request("GET", path, READ_TIMEOUT_S, query={"version": version}))
+        return self._ask(
+            api.Explanation, HttpRequest("GET", path, READ_TIMEOUT_S, query={"version": version})
+        )
 
     def verdicts(self, name: str) -> api.Verdicts:
         return self._get(api.Verdicts, "deployments", name, "verdicts")
@@ -330,7 +334,7 @@ class Client:
 
     def counters(self, name: str, *, with_rows: bool = False) -> api.Counters:
         path, query = _path("deployments", name, "counters"), {"with_rows": with_rows or None}
-        return self._ask(api.Counters, Request("GET", path, SOLVE_TIMEOUT_S, query=query))
+        return self._ask(api.Counters, HttpRequest("GET", path, SOLVE_TIMEOUT_S, query=query))
 
     def capture_own(self, name: str, wanted: api.OwnCaptureRequest) -> api.OwnCapture:
         return self._tell(api.OwnCapture, "POST", wanted, "deployments", name, "captures")
@@ -343,7 +347,7 @@ class Client:
 
         def ask(**query: str | int) -> list[api.Register]:
             path = _path("deployments", name, "registers")
-            return self._ask(list[api.Register], Request("GET", path, SOLVE_TIMEOUT_S, query=query))
+            return self._ask(list[api.Register], HttpRequest("GET", path, SOLVE_TIMEOUT_S, query=query))
 
         registers = []
         for part in ask():
@@ -360,13 +364,13 @@ class Client:
             packet.model_dump_json(exclude_unset=True).encode(),
             _path("deployments", name, "trace"),
         )
-        return self._ask(api.Trace, Request("POST", path, SOLVE_TIMEOUT_S, content, {"version": version}))
+        return self._ask(api.Trace, HttpRequest("POST", path, SOLVE_TIMEOUT_S, content, {"version": version}))
 
     def send_packet(self, name: str, packet: api.TraceRequest) -> None:
         """Send one real packet in by a port."""
         content = packet.model_dump_json(exclude_unset=True).encode()
         path = _path("deployments", name, "packets")
-        self._transport.send(Request("POST", path, SOLVE_TIMEOUT_S, content, may_repeat=False))
+        self._transport.send(HttpRequest("POST", path, SOLVE_TIMEOUT_S, content, may_repeat=False))
 
     def sample_drops(self, name: str, wanted: api.DropSampleRequest) -> api.DropSamples:
         """Watch the live traffic for a while, and return packets that the program dropped."""
@@ -384,18 +388,20 @@ class Client:
         """Change rows, given as in `table_entries`, all or nothing. It returns once the change is live."""
         body = msgspec.json.encode({"delete": delete, "insert": insert, "modify": modify})
         path, key = _path("deployments", name, "entries"), idempotency_key or uuid.uuid4().hex
-        return self._ask(api.Written, Request("POST", path, SOLVE_TIMEOUT_S, body, {}, key))
+        return self._ask(api.Written, HttpRequest("POST", path, SOLVE_TIMEOUT_S, body, {}, key))
 
     def entries(self, name: str, *, table: str | None = None) -> api.Entries:
         path = _path("deployments", name, "entries")
-        return self._ask(api.Entries, Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
+        return self._ask(api.Entries, HttpRequest("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
 
     def stream_entries(
         self, name: str, *, table: str | None = None, const: bool = False
     ) -> tuple[api.Entries, Iterator[api.Row]]:
         """Return `entries` with no rows yet, and the rows as they come. `const` adds const entries."""
         path, query = _path("deployments", name, "entries"), {"table": table, "const": const or None}
-        lines = chain.from_iterable(self._transport.lines(Request("GET", path, SOLVE_TIMEOUT_S, query=query)))
+        lines = chain.from_iterable(
+            self._transport.lines(HttpRequest("GET", path, SOLVE_TIMEOUT_S, query=query))
+        )
         head = api.Entries.model_validate_json(next(lines) + b"]}")
         return head, (msgspec.json.decode(line.removesuffix(b",")) for line in lines if line != b"]}")
 
@@ -417,7 +423,7 @@ class Client:
     ) -> api.Maintenance:
         """Until it is ready, or blocked."""
         deadline_s = time.monotonic() + timeout_s
-        request = Request("GET", _path("maintenance", name), READ_TIMEOUT_S, query={"wait": "true"})
+        request = HttpRequest("GET", _path("maintenance", name), READ_TIMEOUT_S, query={"wait": "true"})
         answers = chain([self.maintenance(name)], self._watch(api.Maintenance, request))
         while (maintenance := next(answers)).state == "draining":
             if time.monotonic() > deadline_s:
@@ -442,11 +448,11 @@ class Client:
 
     def plan_fabric(self, body: bytes) -> api.FabricPlan:
         """`body` is a whole fabric file, as JSON or YAML."""
-        return self._ask(api.FabricPlan, Request("POST", _path("fabric", "plan"), SOLVE_TIMEOUT_S, body))
+        return self._ask(api.FabricPlan, HttpRequest("POST", _path("fabric", "plan"), SOLVE_TIMEOUT_S, body))
 
     def apply_fabric(self, body: bytes) -> api.FabricPlan:
         """Begin a change of the fabric. It returns once the change is durable, before it is done."""
-        return self._ask(api.FabricPlan, Request("PUT", _path("fabric"), SOLVE_TIMEOUT_S, body))
+        return self._ask(api.FabricPlan, HttpRequest("PUT", _path("fabric"), SOLVE_TIMEOUT_S, body))
 
     def fabric_change(self) -> api.FabricChange:
         return self._get(api.FabricChange, "fabric", "change")
@@ -475,7 +481,7 @@ class Client:
         return known[name]
 
     def say_machine_is_off(self, name: str) -> api.Machine:
-        return self._ask(api.Machine, Request("PUT", _path("machines", name, "off"), SOLVE_TIMEOUT_S))
+        return self._ask(api.Machine, HttpRequest("PUT", _path("machines", name, "off"), SOLVE_TIMEOUT_S))
 
     def wait_until_off(self, name: str, *, timeout_s: float = 300.0) -> api.Machine:
         """Wait until a machine that was declared off is given up, or answers after all."""
@@ -533,7 +539,7 @@ class Client:
 
     def page_link(self) -> str:
         """Return an address that signs one browser tab in to the web page, within ten minutes."""
-        asked = Request("POST", _path("caller", "sign-in-code"), READ_TIMEOUT_S)
+        asked = HttpRequest("POST", _path("caller", "sign-in-code"), READ_TIMEOUT_S)
         code = self._ask(api.SignInCode, asked).code
         return f"{self._transport.leader}/#code={code}"
 
@@ -561,7 +567,7 @@ class Client:
             "severity": severity,
             "folded": folded,
         }
-        return self._ask(list[api.Event], Request("GET", _path("events"), READ_TIMEOUT_S, query=query))
+        return self._ask(list[api.Event], HttpRequest("GET", _path("events"), READ_TIMEOUT_S, query=query))
 
     def drops(self) -> list[api.Drops]:
         return self._get(list[api.Drops], "drops")
@@ -570,7 +576,7 @@ class Client:
         return self._get(list[api.Refusal], "refusals")
 
     def metrics(self) -> str:
-        return self._transport.send(Request("GET", "/metrics", READ_TIMEOUT_S)).decode()
+        return self._transport.send(HttpRequest("GET", "/metrics", READ_TIMEOUT_S)).decode()
 
     def stop_cluster(self, *, lease_s: int | None = None) -> None:
         """End all traffic, and save every counter and register.
@@ -578,14 +584,14 @@ class Client:
         Raises ConflictError if any could not be saved. With a lease, traffic starts again by itself.
         """
         query = {"lease_s": lease_s}
-        self._transport.send(Request("POST", _path("cluster", "stop"), _LONG_TIMEOUT_S, query=query))
+        self._transport.send(HttpRequest("POST", _path("cluster", "stop"), _LONG_TIMEOUT_S, query=query))
 
     def start_cluster(self) -> None:
         self._do("POST", "cluster", "start")
 
     def store_registers(self) -> list[str]:
         """Copy every register into the store, and name the deployments for which that failed."""
-        return self._ask(list[str], Request("POST", _path("cluster", "registers"), SOLVE_TIMEOUT_S))
+        return self._ask(list[str], HttpRequest("POST", _path("cluster", "registers"), SOLVE_TIMEOUT_S))
 
     def tenants(self) -> list[api.Tenant]:
         return self._get(list[api.Tenant], "tenants")
@@ -610,18 +616,18 @@ class Client:
     def add_token(self, name: str, wanted: api.TokenRequest, *, tenant: str | None = None) -> api.NewToken:
         """Make a named token of one's own, or as the operator for a `tenant`."""
         content = wanted.model_dump_json().encode()
-        request = Request("PUT", _path("tokens", name), SOLVE_TIMEOUT_S, content, {"tenant": tenant})
+        request = HttpRequest("PUT", _path("tokens", name), SOLVE_TIMEOUT_S, content, {"tenant": tenant})
         return self._ask(api.NewToken, request)
 
     def remove_token(self, name: str, *, tenant: str | None = None) -> None:
         self._transport.send(
-            Request("DELETE", _path("tokens", name), SOLVE_TIMEOUT_S, query={"tenant": tenant})
+            HttpRequest("DELETE", _path("tokens", name), SOLVE_TIMEOUT_S, query={"tenant": tenant})
         )
 
     def _get(self, kind: type[Answer], *parts: str, timeout_s: float = READ_TIMEOUT_S) -> Answer:
-        return self._ask(kind, Request("GET", _path(*parts), timeout_s))
+        return self._ask(kind, HttpRequest("GET", _path(*parts), timeout_s))
 
-    def _watch(self, kind: type[Answer], request: Request) -> Iterator[Answer]:
+    def _watch(self, kind: type[Answer], request: HttpRequest) -> Iterator[Answer]:
         """Repeat a request that the server holds back until it has news. Quick answers are spaced out."""
         while True:
             asked_s = time.monotonic()
@@ -629,18 +635,18 @@ class Client:
             time.sleep(max(0.0, asked_s + POLL_S - time.monotonic()))
 
     def _do(self, method: str, *parts: str) -> None:
-        self._transport.send(Request(method, _path(*parts), SOLVE_TIMEOUT_S))
+        self._transport.send(HttpRequest(method, _path(*parts), SOLVE_TIMEOUT_S))
 
     def _tell(self, kind: type[Answer], method: str, body: api.Document, *parts: str) -> Answer:
         content = body.model_dump_json(exclude_unset=True).encode()
-        return self._ask(kind, Request(method, _path(*parts), SOLVE_TIMEOUT_S, content))
+        return self._ask(kind, HttpRequest(method, _path(*parts), SOLVE_TIMEOUT_S, content))
 
-    def _ask(self, kind: type[Answer], request: Request) -> Answer:
+    def _ask(self, kind: type[Answer], request: HttpRequest) -> Answer:
         return pydantic.TypeAdapter(kind).validate_json(self._transport.send(request))
 
 
-def _allowing_stale_counts(*parts: str) -> Request:
-    return Request("GET", _path(*parts), READ_TIMEOUT_S, query={"allow_stale": "true"})
+def _allowing_stale_counts(*parts: str) -> HttpRequest:
+    return HttpRequest("GET", _path(*parts), READ_TIMEOUT_S, query={"allow_stale": "true"})
 
 
 def _path(*parts: str) -> str:

@@ -17,7 +17,7 @@ from tasuki.p4c import NO_PREPROCESSING, Preprocessing
 
 
 @dataclass(frozen=True, slots=True)
-class Report:
+class PacketTestReport:
     """How many of a file's tests passed and failed, with the reasons for which `apply` would refuse it."""
 
     file: Path
@@ -29,7 +29,7 @@ class Report:
 
 def run_tests_of(
     file: Path, tests_file: Path | None = None, preprocessing: Preprocessing = NO_PREPROCESSING
-) -> Report:
+) -> PacketTestReport:
     """Run the deployment's own tests, or else those in `tests_file`, with the entries of its file."""
     name, body = read_deployment(file, preprocessing=preprocessing, with_tests=tests_file is None)
     keys = msgspec.json.decode(body)
@@ -50,7 +50,7 @@ def run_tests_of(
     version = trial.Unsplit(name, document, program, p4.load_entries(keys.get("entries"), program), service)
     failures = trial.failed_tests(version, tests)
     reasons = tuple(map(api.Reason.model_validate, trial.refusal_for(failures, version).reasons))
-    return Report(file, name, len(tests) - len(failures), len(failures), reasons)
+    return PacketTestReport(file, name, len(tests) - len(failures), len(failures), reasons)
 
 
 def expecting(trace: api.Trace) -> dict[str, Any]:

@@ -48,7 +48,7 @@ _ERRORS: Mapping[int, type[errors.TasukiError]] = {
 
 
 @dataclass(frozen=True, slots=True)
-class Request:
+class HttpRequest:
     method: str
     path: str
     timeout_s: float
@@ -113,11 +113,11 @@ class Transport:
     def close(self) -> None:
         self._http.close()
 
-    def send(self, request: Request) -> bytes:
+    def send(self, request: HttpRequest) -> bytes:
         """The body of a success. Any other definite answer is raised, as the error that the server had."""
         return self._success(request).content
 
-    def lines(self, request: Request) -> Iterator[list[bytes]]:
+    def lines(self, request: HttpRequest) -> Iterator[list[bytes]]:
         """As `send`, but yield the lines of a long answer as they come, many at a time."""
         rest = b""
         try:
@@ -129,7 +129,7 @@ class Transport:
             raise errors.UnavailableError(f"{self._leader} broke its answer off: {error}.") from None
         yield [rest]
 
-    def _success(self, request: Request) -> httpx.Response:
+    def _success(self, request: HttpRequest) -> httpx.Response:
         if request.method != "GET" and not request.idempotency_key:
             request = replace(request, idempotency_key=uuid.uuid4().hex)
         first_sent_s, deadline_s, maybe_done = time.time(), None, False
@@ -162,7 +162,7 @@ class Transport:
             time.sleep(RETRY_AFTER_S)
             self._leader = self._origins[(self._origins.index(self._leader) + 1) % len(self._origins)]
 
-    def _attempt(self, request: Request, age_s: float) -> httpx.Response:
+    def _attempt(self, request: HttpRequest, age_s: float) -> httpx.Response:
         headers = {"Idempotency-Key": request.idempotency_key} if request.idempotency_key else {}
         if headers and age_s >= 1:
             headers["Idempotency-Age"] = str(round(age_s))
@@ -233,7 +233,7 @@ class Transport:
         self._leader = origin
 
 
-def _doubt_about(request: Request) -> str:
+def _doubt_about(request: HttpRequest) -> str:
     return "" if request.method == "GET" else " The request may yet have taken effect."
 
 

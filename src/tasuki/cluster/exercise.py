@@ -14,7 +14,14 @@ from typing import Self
 from tasuki.api import RefusedError
 from tasuki.client import Client
 from tasuki.cluster.layout.ports import PortClaims
-from tasuki.emulator.traffic import Report, Traffic, Version, processes_for, read_versions, with_sinks
+from tasuki.emulator.traffic import (
+    Traffic,
+    TrafficReport,
+    TrafficVersion,
+    processes_for,
+    read_versions,
+    with_sinks,
+)
 from tasuki.errors import ConflictError
 from tasuki.fabric import load_fabric, parse_document
 
@@ -36,7 +43,7 @@ class EditOutcome:
 class Account:
     """What the generator saw, and by deployment and reason what the fabric says that it dropped meanwhile."""
 
-    report: Report
+    report: TrafficReport
     drops: Mapping[str, Mapping[str, int]]
 
     @property
@@ -107,7 +114,7 @@ class Exercise:
                 "Delete them, or give --replace."
             )
 
-        def submit(version: Version) -> tuple[str, int | None]:
+        def submit(version: TrafficVersion) -> tuple[str, int | None]:
             name = version.name
             return name, self._submit(name, bodies.get(name) or version.request(), latest.get(name, 0))
 
@@ -145,7 +152,7 @@ class Exercise:
             traffic.set_scale(pps / self.demand_pps)
             yield traffic
 
-    def edit(self, traffic: Traffic, version: Version) -> EditOutcome:
+    def edit(self, traffic: Traffic, version: TrafficVersion) -> EditOutcome:
         """Submits a version and waits until it is live, telling the generator what is right at each step."""
         started_s = time.monotonic()
         number = self.submit(traffic, version)
@@ -153,7 +160,9 @@ class Exercise:
         live_s = None if number is None else self.wait_until_live(traffic, version.name, number) - started_s
         return EditOutcome(version.path.stem, acknowledged_s, live_s)
 
-    def submit(self, traffic: Traffic, version: Version, *, at_s: float = 0, body: bytes = b"") -> int | None:
+    def submit(
+        self, traffic: Traffic, version: TrafficVersion, *, at_s: float = 0, body: bytes = b""
+    ) -> int | None:
         """Submits a version, no sooner than the monotonic time `at_s`.
 
         Returns its number, or None if it is refused.

@@ -19,7 +19,7 @@ from tasuki.cluster.state import StateFolder
 from tasuki.errors import ConflictError, TasukiError
 
 if TYPE_CHECKING:
-    from tasuki.cluster.etcd import Member
+    from tasuki.cluster.etcd import EtcdMember
 
 _LOOK_EVERY_S = 1.0
 
@@ -34,7 +34,7 @@ class FormerSeats:
         self._state = state
         self._children = children
         self._tasks = tasks
-        self._kept: dict[Seat, tuple[Member, asyncio.Task[None]]] = {}
+        self._kept: dict[Seat, tuple[EtcdMember, asyncio.Task[None]]] = {}
         self._needed: set[str] = set()
 
     def follow(self, blueprint: Blueprint) -> None:
@@ -51,9 +51,9 @@ class FormerSeats:
         for member, _ in self._kept.values():
             member.blueprint = blueprint
         for seat in wanted - self._kept.keys():
-            from tasuki.cluster.etcd import Member
+            from tasuki.cluster.etcd import EtcdMember
 
-            member = Member(seat.name, blueprint, self._state, former_seat=seat)
+            member = EtcdMember(seat.name, blueprint, self._state, former_seat=seat)
             self._kept[seat] = member, self._tasks.create_task(self._keep(member))
 
     def require_idle(self) -> None:
@@ -62,7 +62,7 @@ class FormerSeats:
                 f"Another store member is down, so the store cannot do without {min(self._needed)} here yet."
             )
 
-    async def _keep(self, member: "Member") -> None:
+    async def _keep(self, member: "EtcdMember") -> None:
         """Return once the seat is given up."""
         while True:
             try:
@@ -77,7 +77,7 @@ class FormerSeats:
             else:
                 return
 
-    async def _run_while_needed(self, member: "Member") -> None:
+    async def _run_while_needed(self, member: "EtcdMember") -> None:
         name = member.seat.name
         self._needed.add(name)
         try:

@@ -9,7 +9,7 @@ import msgspec
 
 from tasuki.cluster.state import StateFolder
 from tasuki.errors import ForbiddenError, NotFoundError, TasukiError, UnavailableError
-from tasuki.software import Software
+from tasuki.software import SoftwareVersion
 from tasuki.wire.peers import origin_of
 
 _TAKES_OVER_WITHIN_S = 60.0
@@ -31,7 +31,7 @@ class StopProcess(msgspec.Struct, frozen=True, tag=True):
 class Upgrade(msgspec.Struct, frozen=True, tag=True):
     """Become the Tasuki that this interpreter finds."""
 
-    software: Software
+    software: SoftwareVersion
     python: str
     python_path: str | None = None
 

@@ -24,13 +24,13 @@ from tasuki.cluster.former_seats import FormerSeats
 from tasuki.cluster.layout import membership, rotation
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.processes.children import open_fork_servers
-from tasuki.cluster.processes.messages import Inheritance
+from tasuki.cluster.processes.messages import InheritedProcesses
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.requests import ChangeLayout, Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError
 from tasuki.private_files import replace_file
-from tasuki.software import THIS_SOFTWARE, Software
+from tasuki.software import THIS_SOFTWARE, SoftwareVersion
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 from tasuki.wire.listener import Listener
@@ -41,7 +41,7 @@ from tasuki.wire.socket_keeper import SocketKeeper
 from tasuki.wire.trains import TrainGuard
 
 if TYPE_CHECKING:
-    from tasuki.cluster.etcd import Member
+    from tasuki.cluster.etcd import EtcdMember
 
 _POLL_S = 0.1
 _FIRST_REPORT_S = 3.0
@@ -77,7 +77,7 @@ class Conduct:
     on_ready: Callable[[Blueprint], None]
 
 
-class Service:
+class ClusterService:
     _supervisor: Supervisor
     _former_seats: FormerSeats
 
@@ -86,7 +86,7 @@ class Service:
         self._state = state
         self._conduct = conduct
         self._take_port = take_port
-        self._members: dict[str, Member] = {}
+        self._members: dict[str, EtcdMember] = {}
         self._witnesses: dict[str, Listener] = {}
         self._first_niceness = os.nice(0)
         self._is_ready = False
@@ -96,7 +96,7 @@ class Service:
         self._told_to_stop = asyncio.Event()
         self._unsaved: str | None = None
 
-    def run(self, blueprint: Blueprint, inheritance: Inheritance | None = None) -> None:
+    def run(self, blueprint: Blueprint, inheritance: InheritedProcesses | None = None) -> None:
         """With an `inheritance`, the machine's processes are running already."""
         self._members = members_of(blueprint, self._machine, self._state)
         # A folder that resumes has deployments, and they do not wait until the cluster counts as up.
@@ -116,14 +116,14 @@ class Service:
         if self._unsaved:
             raise TasukiError(f"{self._unsaved} {_LEFT_ON_DISK}")
 
-    async def _serve(self, blueprint: Blueprint, inheritance: Inheritance | None) -> None:
+    async def _serve(self, blueprint: Blueprint, inheritance: InheritedProcesses | None) -> None:
         self._listen_for_stop(is_to_save=len(blueprint.machines) == 1)
         is_checked = inheritance is not None or len(blueprint.machines) == 1
         if not is_checked:  # If the others are up, a version that cannot work with them starts nothing.
             async with http_client(blueprint, self._state) as client:
                 is_checked = await check_software(client, blueprint, self._machine)
         async with AsyncExitStack() as stack:
-            tasks = await self._start_processes(stack, blueprint, inheritance or Inheritance())
+            tasks = await self._start_processes(stack, blueprint, inheritance or InheritedProcesses())
             if address := blueprint.process_probe(self._machine):
                 stack.callback(
                     ProcessProbe(address, Keyring(self._state.keys_file), self._supervisor.state_of).close
@@ -171,7 +171,7 @@ class Service:
         return self._last_directory[1]
 
     async def _start_processes(
-        self, stack: AsyncExitStack, blueprint: Blueprint, inheritance: Inheritance
+        self, stack: AsyncExitStack, blueprint: Blueprint, inheritance: InheritedProcesses
     ) -> asyncio.TaskGroup:
         """Start this machine's share, for as long as the stack lasts. Return the tasks that look after it."""
         shared_files.sweep()
@@ -377,7 +377,9 @@ class Service:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
 
 
-async def _require_that_it_runs(command: list[str], environment: dict[str, str], expected: Software) -> None:
+async def _require_that_it_runs(
+    command: list[str], environment: dict[str, str], expected: SoftwareVersion
+) -> None:
     """Rehearse a take-over as this user, with this environment. The operator's own may well be another."""
     try:
         rehearsal = await asyncio.to_thread(
@@ -400,13 +402,13 @@ async def _require_that_it_runs(command: list[str], environment: dict[str, str],
     )
 
 
-def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "Member"]:
+def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "EtcdMember"]:
     names = [name for name, process in blueprint.share(machine).items() if process.role is Role.STORE]
     if not names:
         return {}
-    from tasuki.cluster.etcd import Member
+    from tasuki.cluster.etcd import EtcdMember
 
-    return {name: Member(name, blueprint, state) for name in names}
+    return {name: EtcdMember(name, blueprint, state) for name in names}
 
 
 async def ask_for_a_stop(

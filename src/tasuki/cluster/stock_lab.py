@@ -38,7 +38,7 @@ def with_stock_switches(fabric: Fabric, folder: Path) -> Fabric:
     return replace(fabric, switches=switches)
 
 
-class Lab:
+class RunningLab:
     """`switches` has the process of each switch that has been started. All end with this process."""
 
     def __init__(self, fabric: Fabric, folder: Path, stack: ExitStack) -> None:
@@ -104,12 +104,12 @@ class Lab:
 
 
 @contextmanager
-def running_lab(fabric: Fabric, folder: Path) -> Iterator[Lab]:
+def running_lab(fabric: Fabric, folder: Path) -> Iterator[RunningLab]:
     """Run the switches of a fabric that `with_stock_switches` has made. Their logs go to `folder`."""
     for name in missing_programs():
         raise NotFoundError(f"A lab of stock switches needs {name} on PATH. Get it from {_SOURCES[name]}.")
     with ExitStack() as stack:
-        lab = Lab(fabric, folder, stack)
+        lab = RunningLab(fabric, folder, stack)
         for name in fabric.switches:
             lab.start(name)
         yield lab

@@ -15,11 +15,11 @@ import structlog
 from tasuki import api
 from tasuki.cluster import clock_origin
 from tasuki.cluster.layout import drafting, membership
-from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, Machine
+from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, MachineSpec
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
-from tasuki.cluster.processes.messages import Inheritance
+from tasuki.cluster.processes.messages import InheritedProcesses
 from tasuki.cluster.processes.roles import NodeRunner
-from tasuki.cluster.service import Conduct, Service, members_of
+from tasuki.cluster.service import ClusterService, Conduct, members_of
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, load_fabric
@@ -48,7 +48,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 log.warning("the cluster resumes with its own fabric: change that with `tasuki fabric apply`")
                 fabric = kept
         else:
-            blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
+            blueprint = drafting.blank({LOCAL_MACHINE: MachineSpec(LOOPBACK)}, choices.store or "sqlite")
         blueprint = replace(blueprint, clock_origin_us=clock_origin.of_a_folder(state), start=token_hex(16))
         if blueprint.store == "etcd":
             blueprint = with_store_tls(blueprint, ports)
@@ -56,7 +56,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
         count = choices.orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
         blueprint = drafting.with_control(blueprint, fabric, [LOCAL_MACHINE], ports.take, orchestrators=count)
         blueprint = drafting.with_nodes(blueprint, fabric, [LOCAL_MACHINE], ports.take)
-        Service(LOCAL_MACHINE, state, conduct, ports.take).run(blueprint)
+        ClusterService(LOCAL_MACHINE, state, conduct, ports.take).run(blueprint)
 
 
 def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Conduct) -> None:
@@ -72,19 +72,19 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
         if state.removal_file.exists() and state.removal_file.read_text() not in blueprint.layouts:
             raise ConflictError(f"Machine {machine} {api.REMOVED_MACHINE}")
         blueprint = replace(blueprint, clock_origin_us=clock_origin.of_a_folder(state))
-        Service(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
+        ClusterService(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
 
 
 def up_again(state: StateFolder, conduct: Conduct) -> None:
     """Carry on where an earlier version of this very process left off (see `upgrade`)."""
-    inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=Inheritance)
+    inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=InheritedProcesses)
     with state.held(is_running=True, inherited_lock=inheritance.lock), closing(PortClaims()) as ports:
         blueprint, machine = Blueprint.read(state.blueprint_file), inheritance.machine
         for process in blueprint.processes.values() if blueprint.is_alone else ():
             for port in (*process.ports.values(), *blueprint.probe_ports.values()):
                 ports.reclaim(port)
         take_port = ports.take if blueprint.is_alone else _later_ports(blueprint, machine)
-        Service(machine, state, conduct, take_port).run(
+        ClusterService(machine, state, conduct, take_port).run(
             _with_running_store_tls(blueprint, state), inheritance
         )
 
@@ -124,7 +124,7 @@ def _with_running_store_tls(blueprint: Blueprint, state: StateFolder) -> Bluepri
     tls = blueprint.store_tls(state)
     if tls is None or blueprint.authority or blueprint.store_authority:
         return blueprint
-    machines = {LOCAL_MACHINE: Machine(LOOPBACK, tls.certificate.read_text(), tls.key.read_text())}
+    machines = {LOCAL_MACHINE: MachineSpec(LOOPBACK, tls.certificate.read_text(), tls.key.read_text())}
     return replace(blueprint, machines=machines, store_authority=tls.authority.read_text())
 
 

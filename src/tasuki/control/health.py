@@ -54,7 +54,7 @@ def presence_of(
     return Presence(control, silent_s if is_unheard else None, is_silent=is_unheard and not answers)
 
 
-class Health:
+class HealthChecks:
     """One leader's health checks. A part has failed once it was down in two checks in a row.
 
     One check is enough if it timed out, unless the leader itself was stalled meanwhile.

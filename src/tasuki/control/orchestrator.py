@@ -17,7 +17,7 @@ from tasuki.control.collecting import collect_garbage
 from tasuki.control.compiling.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
 from tasuki.control.hangs import die_if_hung
-from tasuki.control.health import Health, record_silent_machines
+from tasuki.control.health import HealthChecks, record_silent_machines
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.guarding import carry_out_guards
@@ -32,9 +32,9 @@ from tasuki.errors import DamagedError, DeposedError, IncompatibleError
 from tasuki.fabric import Fabric
 from tasuki.place import Network
 from tasuki.program_clock import PROGRAM_CLOCK
-from tasuki.rollout.model.records import Home
+from tasuki.rollout.model.records import HomeRecord
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
-from tasuki.store import Term, campaign, open_store
+from tasuki.store import LeaderTerm, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING
 from tasuki.store.pulse import start_pulse
 from tasuki.wire.directory import Address, NodeAddresses
@@ -124,7 +124,9 @@ async def _run(settings: OrchestratorSettings) -> None:
         solvers.workers.close()
 
 
-async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
+async def _serve_term(
+    server: ServerContext, term: LeaderTerm, solvers: _Solvers, absent: Collection[str]
+) -> None:
     log.info("leading", epoch=term.epoch)
     start_pulse(term, server.settings.store_url)
     server.takeover.begin()
@@ -172,7 +174,7 @@ async def _failure_to_connect(address: str, timeout_s: float) -> OSError | None:
     return None
 
 
-async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
+async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, absent: Collection[str]) -> None:
     began_s = time.monotonic()
     stored = await term.load()
     migration = await opening.changes_to_open(term, stored, now_s=time.time())
@@ -207,7 +209,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         # The rest of the API answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
-        server.leader, server.health = leader, Health(leader, server.store, server.settings)
+        server.leader, server.health = leader, HealthChecks(leader, server.store, server.settings)
         server.takeover.end()
         log.info("has taken over", took_s=round(time.monotonic() - began_s, 3))
         tasks.create_task(server.health.run())
@@ -229,7 +231,7 @@ async def _ask_for_relief_while_of_no_use(leader: Leader, workers: Workers) -> N
 
 
 async def _give_way_when_cut_off(
-    term: Term, settings: OrchestratorSettings, is_outranked: Callable[[], bool] = lambda: False
+    term: LeaderTerm, settings: OrchestratorSettings, is_outranked: Callable[[], bool] = lambda: False
 ) -> None:
     """End a term that has lost both the store and another orchestrator, so that its callers go elsewhere.
 
@@ -249,6 +251,6 @@ async def _give_way_when_cut_off(
                 term.abandon("it is cut off from the store and from another orchestrator")
 
 
-def _addresses(home: Home) -> NodeAddresses:
+def _addresses(home: HomeRecord) -> NodeAddresses:
     addresses = {kind: Address(*host_and_port(written)) for kind, written in home.addresses.items()}
     return NodeAddresses(home.device_id, machine=home.machine, **addresses)

@@ -10,7 +10,7 @@ from tasuki import api
 from tasuki.control.persistence import ledger, lineage, opening, schema
 from tasuki.fabric import Fabric
 from tasuki.rollout import State
-from tasuki.rollout.model.records import Home, Topology, pack
+from tasuki.rollout.model.records import HomeRecord, Topology, pack
 from tasuki.rollout.operations import restored_registers, restoring, reverting
 from tasuki.store import Backup, BackupBlobs
 from tasuki.wire.directory import NodeAddresses
@@ -18,7 +18,7 @@ from tasuki.writes import log as write_log
 
 
 @dataclass(frozen=True, slots=True)
-class Loss:
+class LostBlob:
     """A blob that the ledger names, and that is damaged or missing. Without a `vital` one, traffic stops."""
 
     digest: str
@@ -67,7 +67,7 @@ def lacks_cells_of(copy: Backup, earlier: Backup, deployments: Collection[str]) 
     return False
 
 
-def losses(copy: Backup) -> list[Loss]:
+def losses(copy: Backup) -> list[LostBlob]:
     """List what a copy should hold and does not. Damage to a blob that nothing names is no loss."""
     sound = copy.sound_blobs()
     return [loss for loss in _possible_losses(state_of(copy)) if loss.digest not in sound]
@@ -97,13 +97,13 @@ def _is_blank(state: State) -> bool:
     return not (state.deployments or state.tenants or has_history)
 
 
-def homes_of(nodes: Mapping[str, NodeAddresses]) -> dict[str, Home]:
+def homes_of(nodes: Mapping[str, NodeAddresses]) -> dict[str, HomeRecord]:
     """Return where these nodes run, in the form that a topology stores."""
     homes = {}
     for name, node in nodes.items():
         kinds = ("p4runtime", "link", "vxlan", "process_probe")
         addresses = {kind: str(address) for kind in kinds if (address := getattr(node, kind))}
-        homes[name] = Home(node.machine, node.device_id, addresses)
+        homes[name] = HomeRecord(node.machine, node.device_id, addresses)
     return homes
 
 
@@ -112,7 +112,7 @@ def ledger_after_restore(
     fabric: Fabric,
     replaced: Mapping[str, bytes],
     *,
-    homes: Mapping[str, Home] | None = None,
+    homes: Mapping[str, HomeRecord] | None = None,
     is_moved: bool = False,
 ) -> dict[str, bytes]:
     """Return the ledger that takes the place of `replaced`. Running nodes see it as a later state.
@@ -172,12 +172,12 @@ def knows_what_followed(copy: Backup, replaced: Mapping[str, bytes]) -> bool:
 
 def _heads_that_go_back(
     saved: Mapping[str, bytes], replaced: Mapping[str, bytes], state: State
-) -> dict[str, tuple[write_log.Head, write_log.Head]]:
+) -> dict[str, tuple[write_log.LogHead, write_log.LogHead]]:
     """Return the backup's and the present head of each deployment's log that has had writes in between."""
 
-    def head(values: Mapping[str, bytes], deployment: str) -> write_log.Head:
+    def head(values: Mapping[str, bytes], deployment: str) -> write_log.LogHead:
         stored = values.get(write_log.head_key(deployment))
-        return msgspec.msgpack.decode(stored, type=write_log.Head) if stored else write_log.Head()
+        return msgspec.msgpack.decode(stored, type=write_log.LogHead) if stored else write_log.LogHead()
 
     heads = {each: (head(saved, each), head(replaced, each)) for each in sorted(state.deployments)}
     return {each: (old, new) for each, (old, new) in heads.items() if new.revision > old.revision}
@@ -192,31 +192,35 @@ def _without_machines(state: State) -> State:
     return state
 
 
-def _possible_losses(state: State) -> Iterator[Loss]:
+def _possible_losses(state: State) -> Iterator[LostBlob]:
     for release in state.releases.values():
         version, build = f"version {release.version} of {release.chain.name}", release.build
-        yield Loss(build.split, f"The split of {version} is damaged.", vital=True)
+        yield LostBlob(build.split, f"The split of {version} is damaged.", vital=True)
         if build.catalog:
-            yield Loss(build.catalog, f"The entries that {version} starts from are damaged.", vital=True)
+            yield LostBlob(build.catalog, f"The entries that {version} starts from are damaged.", vital=True)
         if build.unused_presets:
-            yield Loss(build.unused_presets, f"The presets that {version} keeps are damaged.", vital=False)
+            yield LostBlob(
+                build.unused_presets, f"The presets that {version} keeps are damaged.", vital=False
+            )
         for index, (program, bank) in enumerate(zip(build.programs, build.banks, strict=True)):
-            yield Loss(program, f"Segment {index} of {version} is damaged.", vital=True)
-            yield Loss(bank, f"The entries of segment {index} of {version} are damaged.", vital=True)
+            yield LostBlob(program, f"Segment {index} of {version} is damaged.", vital=True)
+            yield LostBlob(bank, f"The entries of segment {index} of {version} are damaged.", vital=True)
     for name, deleted in state.trash.items():
         for digest in deleted.remains.blobs:
-            yield Loss(digest, f"What would undo the deletion of {name} is damaged.", vital=False)
+            yield LostBlob(digest, f"What would undo the deletion of {name} is damaged.", vital=False)
     for kept in state.versions.values():
         deployment = state.deployments[kept.deployment]
         message = f"The request for version {kept.number} of {deployment.name} is damaged."
         for digest in (kept.document, *kept.row_texts):
-            yield Loss(digest, message, vital=kept.number in (deployment.version, deployment.live_version))
+            yield LostBlob(
+                digest, message, vital=kept.number in (deployment.version, deployment.live_version)
+            )
         files = {kept.submitted, kept.file, *kept.kept_files}
         for digest in files - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
-            yield Loss(digest, message, vital=False)
+            yield LostBlob(digest, message, vital=False)
         if kept.given_presets:
             message = f"The record of the presets of version {kept.number} of {deployment.name} is damaged."
-            yield Loss(kept.given_presets, message, vital=False)
+            yield LostBlob(kept.given_presets, message, vital=False)
         for number, digest in kept.set_aside_by_number.items():
             message = f"The rows that version {number} of {deployment.name} discarded are damaged."
-            yield Loss(digest, message, vital=False)
+            yield LostBlob(digest, message, vital=False)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import uvloop
 
-from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
+from tasuki.emulator.device import Device, DeviceServer, use_one_heap
 from tasuki.emulator.engine import weigh_by_cpu_use
 from tasuki.emulator.hangs import dying_if_hung
 from tasuki.emulator.loader import Loader, own_loader
@@ -103,7 +103,7 @@ async def serving(
         )
         stack.callback(device.close)
         await device.node.start(awaits_ports=True)
-        async with P4RuntimeServer(device, directory).listening():
+        async with DeviceServer(device, directory).listening():
             yield device
 
 

@@ -29,9 +29,9 @@ excerpts     the few rows of large tables that a trace meets
 """
 
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.contents import Contents, TimedRow, Transaction, View
+from tasuki.entries.contents import Contents, ContentsView, TimedRow, Transaction
 from tasuki.entries.documents import describe, dump_row, name_update, read_write
-from tasuki.entries.items import Change, Changes, Kind, Space
+from tasuki.entries.items import Changes, ItemChange, ItemKind, Space
 from tasuki.entries.keeping import starting_entries
 from tasuki.entries.runs import MOST_UPDATES
 from tasuki.entries.schema import CheckedUpdate, Schema
@@ -39,10 +39,10 @@ from tasuki.entries.updates import (
     Code,
     DefaultAction,
     Entity,
-    Group,
     Keeps,
-    Member,
+    ProfileMember,
     Rejection,
+    SelectorGroup,
     TableEntry,
     Update,
     Verb,
@@ -51,26 +51,26 @@ from tasuki.entries.updates import (
 __all__ = [
     "MOST_UPDATES",
     "Catalog",
-    "Change",
     "Changes",
     "CheckedUpdate",
     "Code",
     "Contents",
+    "ContentsView",
     "DefaultAction",
     "Entity",
-    "Group",
+    "ItemChange",
+    "ItemKind",
     "Keeps",
-    "Kind",
-    "Member",
+    "ProfileMember",
     "Rejection",
     "Schema",
+    "SelectorGroup",
     "Space",
     "TableEntry",
     "TimedRow",
     "Transaction",
     "Update",
     "Verb",
-    "View",
     "describe",
     "dump_row",
     "name_update",

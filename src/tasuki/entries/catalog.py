@@ -8,7 +8,7 @@ import msgspec
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.contents import MOST_BYTES
-from tasuki.entries.items import Body, Kind, Space
+from tasuki.entries.items import Body, ItemKind, Space
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows, size_bytes_of
 from tasuki.entries.schema import Schema
 from tasuki.errors import InputError
@@ -31,16 +31,16 @@ class Catalog:
         for name, table in program.tables().items():
             held = entries.of(name)
             if held.default and not table.const_default:
-                base[Space(Kind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
+                base[Space(ItemKind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
             rows = _items_of(table, held)
             if rows:
-                base[Space(Kind.ROW, name)] = rows
+                base[Space(ItemKind.ROW, name)] = rows
             size_bytes += size_bytes_of(rows)
             if size_bytes > MOST_BYTES:  # A const entry gives its action's number, and an item its name.
                 raise InputError(f"A deployment's entries may take {MOST_BYTES >> 20} MiB.")
         for name in schema.unused:
             if unused := list(enumerate(entries.of(name).rows)):
-                base[Space(Kind.ROW, name)] = {
+                base[Space(ItemKind.ROW, name)] = {
                     items.row_key(r.match, 0): _value(n, r.calls) for n, r in unused
                 }
         return cls(schema, base)
@@ -48,11 +48,11 @@ class Catalog:
     def encode(self) -> bytes:
         packed = {space: held.chunks for space, held in self.base.items() if isinstance(held, PackedItems)}
         loose = {space: held for space, held in self.base.items() if space not in packed}
-        return items.encode(_Stored(self.schema, loose, packed))
+        return items.encode(_StoredCatalog(self.schema, loose, packed))
 
     @classmethod
     def decode(cls, blob: bytes) -> "Catalog":
-        stored = msgspec.msgpack.decode(blob, type=_Stored)
+        stored = msgspec.msgpack.decode(blob, type=_StoredCatalog)
         packed = {space: PackedItems(chunks) for space, chunks in stored.packed.items()}
         return cls(stored.schema, {**stored.base, **packed})
 
@@ -62,7 +62,7 @@ class Catalog:
         return msgspec.msgpack.decode(blob, type=_SchemaAlone).schema
 
 
-class _Stored(msgspec.Struct, omit_defaults=True):
+class _StoredCatalog(msgspec.Struct, omit_defaults=True):
     schema: Schema
     base: Mapping[Space, Mapping[bytes, bytes]]
     packed: Mapping[Space, tuple[Chunk, ...]] = {}

@@ -8,7 +8,7 @@ from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.filling import Filled, filled_in
 from tasuki.entries.following import Follower
-from tasuki.entries.items import FIRST_WRITTEN_ORDER, Kind, Space
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, ItemKind, Space
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -56,7 +56,7 @@ def file_rows(file: Catalog, schema: Schema, space: Space, *, needs_room: bool =
     follower = Follower(file.schema, schema, drops_arguments=True)
     if file.schema is schema or follower.changes_nothing(space):
         return rows
-    followed, step = {}, items.Step(ITEMS_IN_A_STEP)
+    followed, step = {}, items.WorkSlice(ITEMS_IN_A_STEP)
     for key, row in rows.items():
         if step.is_full_after(row.body):
             yield
@@ -80,12 +80,12 @@ def follows_unchanged(origin: Schema, schema: Schema, space: Space) -> bool:
 
 def has_ranks(schema: Schema, space: Space) -> bool:
     """Say whether the order of a space's rows can decide which one a packet meets."""
-    return space.kind is Kind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
+    return space.kind is ItemKind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
 
 
 def kept_order(rows: Rows, file: Rows) -> Steps[list[bytes]]:
     """List the rows that nobody inserted by their rank. Return none if the `file` has them in that order."""
-    orders, step = {}, items.Step(ITEMS_IN_A_STEP)
+    orders, step = {}, items.WorkSlice(ITEMS_IN_A_STEP)
     for key, row in rows.items():
         if step.is_full_after(None):
             yield
@@ -119,7 +119,7 @@ def written_rows(
     is_writable = schema.is_writable(space)
     is_ranked = all(has_ranks(each, space) for each in (schema, served) if each and each.can_hold(space))
     differences: Differences = dict.fromkeys(sorted(file.keys() - present.keys())) if is_writable else {}
-    step = items.Step(ITEMS_IN_A_STEP)
+    step = items.WorkSlice(ITEMS_IN_A_STEP)
     for key, row in present.items():
         if step.is_full_after(row.body):
             yield
@@ -145,7 +145,7 @@ def originals_of(
     given up those of the `optional` ones, so the edit keeps what it has parameters for.
     """
     found: dict[bytes, Original | None] = {}
-    step = items.Step(ITEMS_IN_A_STEP)
+    step = items.WorkSlice(ITEMS_IN_A_STEP)
     for number, (schema, writes, were_filled, is_doubted) in enumerate((*needed, *optional)):
         copying, whole = Follower(schema, edit.origin, drops_arguments=True), Follower(schema, edit.origin)
         onward = Follower(schema, edit.schema, drops_arguments=number >= len(needed))

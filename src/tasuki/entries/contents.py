@@ -12,7 +12,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.items import Body, Change, Changes, Kind, ShallowBody, Space
+from tasuki.entries.items import Body, Changes, ItemChange, ItemKind, ShallowBody, Space
 from tasuki.entries.packed import PackedRows, is_worth_packing, open_in_steps, size_bytes_of
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.timed import TimedWrites
@@ -32,7 +32,12 @@ _PAGE_BYTES = 1 << 20
 _DIGITS_FOR_A_BYTE, _LEAST_CALL_BYTES, _JSON_AROUND_A_NAME_BYTES = 3, 4, 24
 
 _Address = tuple[Space, bytes]
-_NOUNS = {Kind.ROW: "entry", Kind.DEFAULT: "default action", Kind.MEMBER: "member", Kind.GROUP: "group"}
+_NOUNS = {
+    ItemKind.ROW: "entry",
+    ItemKind.DEFAULT: "default action",
+    ItemKind.MEMBER: "member",
+    ItemKind.GROUP: "group",
+}
 
 
 class Contents:
@@ -61,7 +66,7 @@ class Contents:
     def is_plain(self, space: Space) -> bool:
         """Say whether a space holds rows that have no sources, and that no index tracks."""
         is_followed = space in self._listed_calls or space in self._free_cells or space in self._with_sources
-        return space.kind is Kind.ROW and not is_followed
+        return space.kind is ItemKind.ROW and not is_followed
 
     def put_all(
         self, space: Space, keys: list[bytes], values: list[bytes], olds: Sequence[bytes | None]
@@ -124,7 +129,7 @@ class Contents:
                 self._with_sources.add(space)
         for view in self.fixed_views:
             view.note_change(space, key, old, value)
-        if space.kind is Kind.GROUP:  # Groups take too long to be counted all at once.
+        if space.kind is ItemKind.GROUP:  # Groups take too long to be counted all at once.
             self._listed_calls.setdefault(space, 0)
         if space in self._listed_calls:
             self._listed_calls[space] += items.own_calls_in(space.kind, value) if value else 0
@@ -165,7 +170,7 @@ class Contents:
             value = self.get(source.space, source.key)
             if value is None:
                 return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
-            if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
+            if source.space.kind is ItemKind.GROUP:  # A row's only source, whose calls it takes as they are.
                 as_encoded = items.decode_shallow(items.body_in(value)).calls
                 return items.encode_body(
                     ShallowBody(body.sources, as_encoded, body.metadata, body.idle_timeout_ns)
@@ -218,7 +223,7 @@ def _json_bytes(names: Sequence[str]) -> int:
     return sum(len(name) + _JSON_AROUND_A_NAME_BYTES for name in names)
 
 
-class View:
+class ContentsView:
     """Reads entities out of contents. Each result is fixed at the call, though it is decoded only later."""
 
     def __init__(
@@ -243,7 +248,7 @@ class View:
     def columns(self, space: Space, most: int | None = None) -> Columns:
         """Copy the first `most` of the items that `all_in` gives."""
         held, table = self.items_in(space), self.schema.tables.get(space.name)
-        if space.kind is Kind.ROW and table and table.has_priorities:
+        if space.kind is ItemKind.ROW and table and table.has_priorities:
             keys = sorted(held, key=held.__getitem__)[:most]  # A value begins with its order.
             values = list(map(held.__getitem__, keys))
         else:
@@ -256,11 +261,11 @@ class View:
 
         Also give the last revision.
         """
-        timed = self._timed.get(Space(Kind.ROW, table))
+        timed = self._timed.get(Space(ItemKind.ROW, table))
         return timed.keys_after(revision) if timed else ([], revision)
 
     def timed_row(self, table: str, key: bytes) -> TimedRow | None:
-        space = Space(Kind.ROW, table)
+        space = Space(ItemKind.ROW, table)
         value, timed = self.value_of(space, key), self._timed.get(space)
         return None if value is None else TimedRow(value, timed.modified_at(key) if timed else 0)
 
@@ -290,36 +295,36 @@ class View:
         """Return a view that later writes do not change. It must be closed."""
         return FixedView(self.schema, self._contents)
 
-    def copy(self) -> "View":
+    def copy(self) -> "ContentsView":
         """Return a view of the rows and default actions as they are now, which may go to another process."""
         contents = self._contents.copy_to_read()
         self.listed += sum(map(len, contents.spaces.values())) // _COPIED_FOR_ONE_LISTED
-        return View(self.schema, contents)
+        return ContentsView(self.schema, contents)
 
     def entries(self, tables: Iterable[str]) -> p4.Entries:
         """Return what a packet meets in some tables, as the interpreter takes it."""
         found = {}
         for name in self.schema.tables.keys() & tables:
-            space, table = Space(Kind.ROW, name), self.schema.tables[name]
+            space, table = Space(ItemKind.ROW, name), self.schema.tables[name]
             held = {} if table.has_const_entries else self._contents.spaces.get(space, {})
             rows: Sequence[p4.Entry] = PackedRows(held, table)
             if not is_worth_packing(table, len(held)):
                 in_order = sorted(held.items(), key=lambda item: items.order_in(item[1]))
                 decoded = (items.entry_in(key, value, table) for key, value in in_order)
                 rows = p4.by_precedence(decoded, priorities=table.has_priorities)
-            default = self._contents.spaces.get(Space(Kind.DEFAULT, name), {}).get(b"")
+            default = self._contents.spaces.get(Space(ItemKind.DEFAULT, name), {}).get(b"")
             found[name] = p4.TableEntries(rows, items.calls_in(default)[0] if default else None)
         return p4.Entries(found)
 
     def _rates_for(self, space: Space) -> Mapping[bytes, bytes]:
         """Return the items that have the rates of a space's rows."""
-        table = self.schema.tables.get(space.name) if space.kind is Kind.ROW else None
+        table = self.schema.tables.get(space.name) if space.kind is ItemKind.ROW else None
         if table is None or table.rates_table is None:
             return {}
-        return self.items_in(Space(Kind.ROW, table.rates_table))
+        return self.items_in(Space(ItemKind.ROW, table.rates_table))
 
 
-class FixedView(View):
+class FixedView(ContentsView):
     """A snapshot of the entities as they were when it was made. It stores only what has changed since."""
 
     def __init__(self, schema: Schema, contents: Contents) -> None:
@@ -383,9 +388,9 @@ class Transaction:
     def roll_back(self, kept_steps: int = 0) -> Iterator[None]:
         """Roll steps back.
 
-        It yields after each `Step`, and may be started again if it is interrupted there.
+        It yields after each `WorkSlice`, and may be started again if it is interrupted there.
         """
-        step = items.Step(_TAKEN_BACK_IN_A_STEP)
+        step = items.WorkSlice(_TAKEN_BACK_IN_A_STEP)
         self.stale.clear()
         if not kept_steps:
             self._last_steps.clear()
@@ -413,9 +418,9 @@ class Transaction:
         return overwritten
 
     def changes(self) -> Changes:
-        changes: dict[Space, list[Change]] = defaultdict(list)
+        changes: dict[Space, list[ItemChange]] = defaultdict(list)
         for space, steps in groupby(self.steps, operator.itemgetter(0)):
-            changes[space] += [Change(key, value, old is None) for _, key, old, value in steps]
+            changes[space] += [ItemChange(key, value, old is None) for _, key, old, value in steps]
         return changes
 
     def apply(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
@@ -424,7 +429,7 @@ class Transaction:
 
     def apply_rates(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
         """Carry out what an update does to its row's direct meter."""
-        table = schema.tables[update.space.name] if update.space.kind is Kind.ROW else None
+        table = schema.tables[update.space.name] if update.space.kind is ItemKind.ROW else None
         if table is None or table.rates_table is None or Keeps.RATES in update.keeps:
             return None
         row_id = items.state_id(update.key, table)
@@ -434,7 +439,7 @@ class Transaction:
         self, rates: p4.TableSignature, row_id: int, config: p4.MeterConfig | None, order: int
     ) -> Rejection | None:
         """Give a row's direct meter its rates, or take them away. A row keeps its cell while it has any."""
-        space, key = Space(Kind.ROW, rates.name), items.rates_key(row_id)
+        space, key = Space(ItemKind.ROW, rates.name), items.rates_key(row_id)
         old = self.contents.get(space, key)
         if config is None:
             if old is not None:
@@ -454,7 +459,7 @@ class Transaction:
                 return Rejection(Code.ALREADY_EXISTS, f"{space} already has that {_NOUNS[space.kind]}")
             if len(self.contents.spaces[space]) >= schema.capacity(space):
                 return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full, at {schema.capacity(space)}")
-        elif old is None and space.kind is not Kind.DEFAULT:
+        elif old is None and space.kind is not ItemKind.DEFAULT:
             return Rejection(Code.NOT_FOUND, f"{space} has no such {_NOUNS[space.kind]}")
         if update.sets_only_rates:
             return None
@@ -489,7 +494,7 @@ class Transaction:
             return Rejection(
                 Code.RESOURCE_EXHAUSTED, f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
             )
-        if space.kind in (Kind.MEMBER, Kind.GROUP):
+        if space.kind in (ItemKind.MEMBER, ItemKind.GROUP):
             self.stale += self.contents.users_of(space, key)
         return None
 

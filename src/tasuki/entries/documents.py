@@ -10,10 +10,19 @@ import msgspec
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.contents import Columns
-from tasuki.entries.items import Body, Kind, Space
-from tasuki.entries.runs import MOST_UPDATES, JsonReader, Run, is_within_limits, tables_named_in
+from tasuki.entries.items import Body, ItemKind, Space
+from tasuki.entries.runs import MOST_UPDATES, JsonReader, UpdateRun, is_within_limits, tables_named_in
 from tasuki.entries.schema import TOO_MANY_KEYS, CheckedUpdate, Schema
-from tasuki.entries.updates import DefaultAction, Entity, Keeps, Member, Rejection, TableEntry, Update, Verb
+from tasuki.entries.updates import (
+    DefaultAction,
+    Entity,
+    Keeps,
+    ProfileMember,
+    Rejection,
+    TableEntry,
+    Update,
+    Verb,
+)
 from tasuki.errors import InputError
 from tasuki.json_text import reject_repeated_keys
 from tasuki.p4.faults import decode, find
@@ -40,7 +49,7 @@ class _Modifications(msgspec.Struct):
     modify: list[_Resources] = []
 
 
-class _Write(msgspec.Struct, forbid_unknown_fields=True):
+class _WriteDocument(msgspec.Struct, forbid_unknown_fields=True):
     """Its updates are carried out in this order, so that a delete makes room for an insert."""
 
     delete: list[p4.WrittenRow] = []
@@ -56,7 +65,7 @@ class _UnreadWrite(msgspec.Struct, forbid_unknown_fields=True):
 
 def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
     """Read and check the body of a write. Raises `InputError` for the first row that is unsound."""
-    write = decode(document, _Write)
+    write = decode(document, _WriteDocument)
     reject_repeated_keys(document, "The write")
     sections = {Verb.DELETE: write.delete, Verb.INSERT: write.insert, Verb.MODIFY: write.modify}
     if sum(map(len, sections.values())) > MOST_UPDATES:
@@ -76,12 +85,12 @@ def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
                 raise InputError(f"{verb.value} {number}: {error}.") from None
     modifications = decode(document, _Modifications).modify if write.modify else []
     for place, given in enumerate(modifications, len(updates) - len(modifications)):
-        if updates[place].space.kind is Kind.ROW:
+        if updates[place].space.kind is ItemKind.ROW:
             updates[place] = msgspec.structs.replace(updates[place], keeps=given.keeps)
     return updates
 
 
-def read_runs(document: bytes, schema: Schema) -> list[Run] | None:
+def read_runs(document: bytes, schema: Schema) -> list[UpdateRun] | None:
     """Read the body of a write as `read_write` would, or return None unless all its rows are usual ones."""
     try:
         sections = [bytes(each) for each in msgspec.structs.astuple(decode(document, _UnreadWrite))]
@@ -90,14 +99,14 @@ def read_runs(document: bytes, schema: Schema) -> list[Run] | None:
     outline = functools.reduce(lambda text, section: text.replace(section, b"[]", 1), sections, document)
     reject_repeated_keys(outline, "The write")
     named = {name: schema.tables[name] for name in schema.tables.keys() & tables_named_in(document)}
-    reader, runs = JsonReader(named), list[Run]()
+    reader, runs = JsonReader(named), list[UpdateRun]()
     for verb, section in zip((Verb.DELETE, Verb.INSERT, Verb.MODIFY), sections, strict=True):
         keeps = _UNLESS_GIVEN if verb is Verb.MODIFY else Keeps.NOTHING
         # A run cannot say which of its rows give a time-out.
         if not section.startswith(b"[") or (keeps and b"idle_timeout_ns" in section):
             return None
         for part in reader.read(section[1:-1], verb):
-            if not isinstance(part, Run):
+            if not isinstance(part, UpdateRun):
                 return None
             runs += msgspec.structs.replace(part, keeps=keeps).in_parts()
     return runs if is_within_limits(runs, schema.tables) else None
@@ -133,10 +142,10 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
         raise InputError("the entry is const")
     key = items.row_key(match, priority)
     if verb is Verb.DELETE:
-        return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, None)
+        return CheckedUpdate(verb, Space(ItemKind.ROW, row.table), key, None)
     reader.check_resources(row)
     body = Body((), items.pack_calls(reader.calls(row)), idle_timeout_ns=row.idle_timeout_ns)
-    return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, items.encode_body(body), row.meter_config)
+    return CheckedUpdate(verb, Space(ItemKind.ROW, row.table), key, items.encode_body(body), row.meter_config)
 
 
 def _sets_a_meters_cell(verb: Verb, row: p4.WrittenRow, schema: Schema) -> bool:
@@ -178,5 +187,5 @@ def describe(entity: Entity, schema: Schema) -> str:
         match = msgspec.json.encode(dump_row(entity, schema)["match"]).decode()
         priority = f" at priority {entity.priority}" if entity.priority else ""
         return f"the entry {match[:200]}{priority} of table {entity.table!r}"
-    noun = "member" if isinstance(entity, Member) else "group"
+    noun = "member" if isinstance(entity, ProfileMember) else "group"
     return f"{noun} {entity.id} of action profile {entity.profile!r}"

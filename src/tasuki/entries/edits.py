@@ -11,7 +11,7 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import Differences, EarlierRows
 from tasuki.entries.contents import Contents
 from tasuki.entries.filling import Filled
-from tasuki.entries.items import Change, Space
+from tasuki.entries.items import ItemChange, Space
 from tasuki.entries.schema import Schema
 
 Successors = dict[bytes, bytes | None]
@@ -119,7 +119,7 @@ class Serving:
 
 
 @dataclass(frozen=True, slots=True)
-class Edit:
+class EntriesEdit:
     """`given` is what the new version's document brings, and `file` what the next edit will compare with.
 
     The two differ for a version that a controller made, which has no file and inherits the last file.
@@ -180,7 +180,7 @@ class Merged:
     """Large tables that start from the new file, and keep their log but for these keys."""
     large_spaces: set[Space] = field(default_factory=set)
     """The spaces whose `result` is quicker to copy than to work out again from the base and the log."""
-    rewritten: dict[Space, list[Change]] = field(default_factory=dict)
+    rewritten: dict[Space, list[ItemChange]] = field(default_factory=dict)
     discarded: Counter[str] = field(default_factory=Counter)
     restored_rows: int = 0
     misfits: list[str] = field(default_factory=list)

@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 
 from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.contents import Contents, View
-from tasuki.entries.items import Kind, Space
+from tasuki.entries.contents import Contents, ContentsView
+from tasuki.entries.items import ItemKind, Space
 from tasuki.entries.packed import is_worth_packing, keys_matching
 from tasuki.p4.entries import IndexedRows
 
@@ -25,21 +25,23 @@ class _Hit(NamedTuple):
     shard: int
 
 
-class Excerpt(View):
+class Excerpt(ContentsView):
     """An excerpt of entries, with every small table whole.
 
     Any result computed while `unanswered` grew may be wrong.
     """
 
-    def __init__(self, whole: View) -> None:
+    def __init__(self, whole: ContentsView) -> None:
         self.large_tables = {
             name
             for name, table in whole.schema.tables.items()
-            if is_worth_packing(table, whole.count(Space(Kind.ROW, name)))
+            if is_worth_packing(table, whole.count(Space(ItemKind.ROW, name)))
         }
         contents = Contents()
         for name in whole.schema.tables:
-            for kind in (Kind.DEFAULT,) if name in self.large_tables else (Kind.DEFAULT, Kind.ROW):
+            for kind in (
+                (ItemKind.DEFAULT,) if name in self.large_tables else (ItemKind.DEFAULT, ItemKind.ROW)
+            ):
                 contents.spaces[Space(kind, name)].update(whole.items_in(Space(kind, name)))
         whole.listed += sum(map(len, contents.spaces.values()))
         super().__init__(whole.schema, contents)
@@ -54,11 +56,13 @@ class Excerpt(View):
             found[name] = replace(found[name], rows=ExcerptRows(self, name))
         return p4.Entries(found)
 
-    def answer(self, lookups: Iterable[Lookup], whole: View, shard_of: Callable[[str, bytes], int]) -> None:
+    def answer(
+        self, lookups: Iterable[Lookup], whole: ContentsView, shard_of: Callable[[str, bytes], int]
+    ) -> None:
         for name, key in lookups:
             table, self._answers[name, key] = self.schema.tables[name], None
             for row_key in keys_matching(key, table):
-                if value := whole.value_of(Space(Kind.ROW, name), row_key):
+                if value := whole.value_of(Space(ItemKind.ROW, name), row_key):
                     row = items.entry_in(row_key, value, table)
                     self._answers[name, key] = _Hit(row, shard_of(name, row_key))
                     break

@@ -22,7 +22,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.filling import parameter_name
-from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
+from tasuki.entries.items import SESSION_SPACES, Body, ItemKind, Space
 from tasuki.entries.rows import is_a_meter, rates_table
 from tasuki.entries.schema import Schema
 from tasuki.p4 import Call, TableSignature
@@ -34,7 +34,7 @@ from tasuki.p4.key_conversion import (
     with_recodings,
 )
 from tasuki.p4.metering.rates import MEASURE
-from tasuki.p4.source_rows import Renumbering
+from tasuki.p4.source_rows import PriorityMap
 from tasuki.p4.types.description import parameter_holder
 from tasuki.p4.types.recoding import Recoding, recoding_between, why_rates_are_lost
 
@@ -58,7 +58,7 @@ class Follower:
         self._drops_arguments, self._keeps_unknown_members = drops_arguments, keeps_unknown_members
         self._tables: dict[str, tuple[TableSignature, TableSignature]] = {}
         self._recodings: dict[Space, dict[str, dict[str, Recoding]]] = {}
-        self._renumberings: dict[Space, Renumbering | None] = {}
+        self._renumberings: dict[Space, PriorityMap | None] = {}
         self._takes_any_body: dict[Space, bool] = {}
 
     def changes_nothing(self, space: Space) -> bool:
@@ -69,7 +69,7 @@ class Follower:
 
     def is_retyped(self, space: Space) -> bool:
         """Say whether some numbers in a space that both versions have would mean something else."""
-        has_keys = space.kind is Kind.ROW and not p4.is_added(space.name)
+        has_keys = space.kind is ItemKind.ROW and not p4.is_added(space.name)
         is_recoded = has_keys and any(key.recoding for key in self.tables(space.name)[1].keys)
         return is_recoded or not self._keeps_meanings(space)
 
@@ -123,7 +123,7 @@ class Follower:
     def is_rekeyed(self, space: Space) -> bool:
         """Say whether the two versions have other `key_changes` for a table's rows."""
         old, new = self.origin.tables.get(space.name), self.schema.tables.get(space.name)
-        return bool(space.kind is Kind.ROW and old and new and old.key_changes != new.key_changes)
+        return bool(space.kind is ItemKind.ROW and old and new and old.key_changes != new.key_changes)
 
     def keeps_state(self, space: Space, key: bytes, new_key: bytes) -> bool:
         """Say whether a row of `origin` and a row of `schema` have one count, and one meter's buckets."""
@@ -142,7 +142,7 @@ class Follower:
         held = items.decode_body(body)
         own_calls = () if held.sources else items.unpack_calls(held.calls)
         calls = tuple(self._call(space, call, filled) for call in own_calls)
-        if held.sources and space.kind is Kind.ROW:
+        if held.sources and space.kind is ItemKind.ROW:
             profile = self.schema.profile_by_table.get(space.name)
             if profile is None or profile.name != held.sources[0].space.name:
                 raise CannotFollowError(f"the table does not use {held.sources[0].space}")
@@ -152,15 +152,15 @@ class Follower:
             raise CannotFollowError(why)
         return encoded
 
-    def _renumbering(self, space: Space) -> Renumbering | None:
+    def _renumbering(self, space: Space) -> PriorityMap | None:
         """Return None if every item of a space keeps its key."""
         if space not in self._renumberings:
             if not self.schema.can_hold(space):
                 raise CannotFollowError(f"there is no {space}")
             self._renumberings[space] = None
-            if space.kind is Kind.ROW and not p4.is_added(space.name):
+            if space.kind is ItemKind.ROW and not p4.is_added(space.name):
                 old, new = self.tables(space.name)
-                if (renumbering := Renumbering(old, new)).is_needed or old.keys != new.keys:
+                if (renumbering := PriorityMap(old, new)).is_needed or old.keys != new.keys:
                     self._renumberings[space] = renumbering
         return self._renumberings[space]
 

@@ -2,7 +2,8 @@
 
 Whatever can be written is an *item* in a *space*, such as the rows of one table. So the log, its compaction
 and the way to the switches know nothing of tables, and a million rows give Python's collector nothing to
-walk. A new kind of thing to write needs a `Kind`, a case in `pack` and `unpack`, and a check in `Schema`.
+walk. A new kind of thing to write needs an `ItemKind`, a case in `pack` and `unpack`, and a check in
+`Schema`.
 """
 
 import enum
@@ -17,7 +18,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from tasuki.entries import _keys
-from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
+from tasuki.entries.updates import DefaultAction, Entity, ProfileMember, SelectorGroup, TableEntry
 from tasuki.p4 import (
     EGRESS_SESSIONS,
     INGRESS_SESSIONS,
@@ -43,7 +44,7 @@ _Number = int | bytes
 PackedCall = tuple[str, tuple[_Number, ...]]
 
 
-class Kind(enum.IntEnum):
+class ItemKind(enum.IntEnum):
     """The kinds of item. Their numbers are stored, and must not change."""
 
     ROW = 0
@@ -57,19 +58,19 @@ class Kind(enum.IntEnum):
 class Space(NamedTuple):
     """`name` is that of a table or of an action profile."""
 
-    kind: Kind
+    kind: ItemKind
     name: str
 
     def __str__(self) -> str:
-        noun = "table" if self.kind in (Kind.ROW, Kind.DEFAULT) else "action profile"
+        noun = "table" if self.kind in (ItemKind.ROW, ItemKind.DEFAULT) else "action profile"
         return f"{noun} {self.name!r}"
 
 
-SESSION_SPACES = Space(Kind.ROW, INGRESS_SESSIONS), Space(Kind.ROW, EGRESS_SESSIONS)
+SESSION_SPACES = Space(ItemKind.ROW, INGRESS_SESSIONS), Space(ItemKind.ROW, EGRESS_SESSIONS)
 """Each pipeline that clones has a table of sessions. A log has every session in both, whichever exist."""
 
 
-class Source(NamedTuple):
+class CallSource(NamedTuple):
     """A member or a group whose calls an item takes, `weight` times over."""
 
     space: Space
@@ -83,7 +84,7 @@ class Body(msgspec.Struct, frozen=True, array_like=True, gc=False):
     With `sources`, its `calls` are a copy of the sources' calls, so a switch needs no lookup.
     """
 
-    sources: tuple[Source, ...]
+    sources: tuple[CallSource, ...]
     calls: tuple[PackedCall, ...]
     metadata: bytes = b""
     idle_timeout_ns: int = 0
@@ -92,13 +93,13 @@ class Body(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ShallowBody(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A `Body` whose calls, which may be thousands, are left encoded."""
 
-    sources: tuple[Source, ...]
+    sources: tuple[CallSource, ...]
     calls: msgspec.Raw
     metadata: bytes = b""
     idle_timeout_ns: int = 0
 
 
-class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class ItemChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Gives a key a value, or with None deletes it. `is_new` says that the key had no value before."""
 
     key: bytes
@@ -106,7 +107,7 @@ class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_new: bool = False
 
 
-class Step:
+class WorkSlice:
     """Says when long work on items should pause.
 
     An item that holds a group may cost as much as thousands of others. So may a row whose table has many
@@ -134,12 +135,12 @@ class Step:
         return True
 
 
-Changes = Mapping[Space, list[Change]]
+Changes = Mapping[Space, list[ItemChange]]
 
 encode = msgspec.msgpack.Encoder().encode
 decode_body = msgspec.msgpack.Decoder(Body).decode
 decode_shallow = msgspec.msgpack.Decoder(ShallowBody).decode
-decode_changes = msgspec.msgpack.Decoder(list[Change]).decode
+decode_changes = msgspec.msgpack.Decoder(list[ItemChange]).decode
 _decode_numbers = msgspec.msgpack.Decoder(list[_Number]).decode
 _decode_id = msgspec.msgpack.Decoder(int).decode
 # An encoded body begins with how many parts it has, and then with how many sources.
@@ -147,7 +148,7 @@ _PARTS_WITH_TIMEOUT, _NO_SOURCES = encode(Body((), ()))[:2]
 _COUNT_BYTES = {0xDC: 2, 0xDD: 4}
 """The MessagePack array markers that a length follows. Any other marker is `_NO_SOURCES` plus the length."""
 
-_NOT_NEW, _CHANGE_HEAD = encode(False), encode(Change(b"", None))[:1]
+_NOT_NEW, _CHANGE_HEAD = encode(False), encode(ItemChange(b"", None))[:1]
 _AFTER_A_CHANGE_THAT_IS_NOT_NEW = re.compile(re.escape(_NOT_NEW + _CHANGE_HEAD) + rb"[\xc4-\xc6]")
 
 
@@ -197,19 +198,19 @@ def calls_in(value: bytes) -> tuple[Call, ...]:
     return unpack_calls(decode_body(body_in(value)).calls)
 
 
-def sources_in(body: bytes) -> tuple[Source, ...]:
+def sources_in(body: bytes) -> tuple[CallSource, ...]:
     """Return a body's sources. Most bodies have none, and are not decoded."""
     return () if body[1] == _NO_SOURCES else decode_shallow(body).sources
 
 
-def own_calls_in(kind: Kind, value: bytes) -> int:
+def own_calls_in(kind: ItemKind, value: bytes) -> int:
     """Count the calls of the list that an item needs on a switch, without decoding them.
 
     A lone call is part of its row, and a row that names a group shares the group's list.
     """
-    if kind is Kind.GROUP:
+    if kind is ItemKind.GROUP:
         return sum(source.weight for source in sources_in(body_in(value)))
-    if kind is not Kind.ROW or has_sources(value):
+    if kind is not ItemKind.ROW or has_sources(value):
         return 0
     count, _ = count_and_start(value, _ORDER_BYTES + 2)
     return count if count > 1 else 0
@@ -230,29 +231,31 @@ def address_of(entity: Entity) -> tuple[Space, bytes]:
     """Return the space and the key by which an entity is known."""
     match entity:
         case TableEntry():
-            return Space(Kind.ROW, entity.table), row_key(entity.match, entity.priority)
+            return Space(ItemKind.ROW, entity.table), row_key(entity.match, entity.priority)
         case DefaultAction():
-            return Space(Kind.DEFAULT, entity.table), b""
-        case Member():
-            return Space(Kind.MEMBER, entity.profile), encode(entity.id)
-        case Group():
-            return Space(Kind.GROUP, entity.profile), encode(entity.id)
+            return Space(ItemKind.DEFAULT, entity.table), b""
+        case ProfileMember():
+            return Space(ItemKind.MEMBER, entity.profile), encode(entity.id)
+        case SelectorGroup():
+            return Space(ItemKind.GROUP, entity.profile), encode(entity.id)
 
 
 def pack(entity: Entity, profile: str = "") -> bytes:
     """Encode what an entity holds. `profile` is that of its table, if it names a member or a group."""
     match entity:
         case TableEntry():
-            named = [(Kind.MEMBER, entity.member), (Kind.GROUP, entity.group)]
-            sources = tuple([Source(Space(kind, profile), encode(n)) for kind, n in named if n is not None])
+            named = [(ItemKind.MEMBER, entity.member), (ItemKind.GROUP, entity.group)]
+            sources = tuple(
+                [CallSource(Space(kind, profile), encode(n)) for kind, n in named if n is not None]
+            )
             body = Body(sources, pack_calls(entity.calls), entity.metadata, entity.idle_timeout_ns)
         case DefaultAction():
             body = Body((), pack_calls([entity.call] if entity.call else []), entity.metadata)
-        case Member():
+        case ProfileMember():
             body = Body((), pack_calls([entity.call] if entity.call else []))
-        case Group():
-            members = Space(Kind.MEMBER, entity.profile)
-            sources = tuple(Source(members, encode(member), weight) for member, weight in entity.members)
+        case SelectorGroup():
+            members = Space(ItemKind.MEMBER, entity.profile)
+            sources = tuple(CallSource(members, encode(member), weight) for member, weight in entity.members)
             body = Body(sources, (), entity.metadata)
     return encode_body(body)
 
@@ -262,20 +265,20 @@ def unpack(space: Space, key: bytes, body: bytes, tables: Mapping[str, TableSign
     held = decode_body(body)
     calls = unpack_calls(held.calls)
     match space.kind:
-        case Kind.ROW:
+        case ItemKind.ROW:
             match, priority = unpack_row_key(key, tables[space.name])
             named = {source.space.kind: _decode_id(source.key) for source in held.sources}
-            member, group = named.get(Kind.MEMBER), named.get(Kind.GROUP)
+            member, group = named.get(ItemKind.MEMBER), named.get(ItemKind.GROUP)
             return TableEntry(
                 space.name, match, priority, calls, member, group, held.metadata, held.idle_timeout_ns
             )
-        case Kind.DEFAULT:
+        case ItemKind.DEFAULT:
             return DefaultAction(space.name, calls[0] if calls else None, held.metadata)
-        case Kind.MEMBER:
-            return Member(space.name, _decode_id(key), calls[0] if calls else None)
+        case ItemKind.MEMBER:
+            return ProfileMember(space.name, _decode_id(key), calls[0] if calls else None)
         case _:
             members = tuple((_decode_id(source.key), source.weight) for source in held.sources)
-            return Group(space.name, _decode_id(key), members, held.metadata)
+            return SelectorGroup(space.name, _decode_id(key), members, held.metadata)
 
 
 def row_key(match: Iterable[Match], priority: int) -> bytes:

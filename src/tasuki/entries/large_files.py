@@ -73,14 +73,16 @@ class ChunkedRows(msgspec.Struct, frozen=True):
     texts: str = ""
 
 
-class Stored(NamedTuple):
+class StoredDocument(NamedTuple):
     """A stored document, and the blob with the texts of its chunks if it has any."""
 
     document: bytes
     texts: bytes = b""
 
 
-def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: Stored | None = None) -> Stored:
+def to_store(
+    body: bytes, make_plain: Callable[[bytes], bytes], earlier: StoredDocument | None = None
+) -> StoredDocument:
     """Return a deployment's document with its rows in chunks, if it has many. `make_plain` gets all the rest.
 
     The rows may name the chunks of an `earlier` stored document. They are checked only once they are loaded.
@@ -90,7 +92,7 @@ def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: Stored 
         raise InputError("entries: Expected `array`, got `object` - at `$.table_entries`")
     if bytes(rows[:1]) != b"[" or (len(rows) < LARGE_ROWS_BYTES and earlier is None):
         plain = make_plain(body)  # Commands become rows only now.
-        return Stored(plain) if plain is body else to_store(plain, lambda made: made, earlier)
+        return StoredDocument(plain) if plain is body else to_store(plain, lambda made: made, earlier)
     cuts = _reading.cut_json(rows, _LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES)
     p4.require_within_limits(rows=sum(count for _, _, count in cuts))
     if len(rows) - sum(end - start for start, end, _ in cuts) > _MOST_GAPS_BYTES:
@@ -101,14 +103,14 @@ def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: Stored 
     p4.require_within_limits(size_bytes=size_bytes, rows=sum(chunk.count for chunk in chunked.chunks))
     before, _, after = _around_rows(make_plain(b"".join((before, b"[]", after))))
     if not cuts:
-        return Stored(b"".join((before, rows, after)))
+        return StoredDocument(b"".join((before, rows, after)))
     if earlier and chunked.chunks == known:
         texts, name = earlier.texts, texts_named_in(earlier.document)
     else:
         texts = msgspec.msgpack.encode([chunk.compressed for chunk in chunked.chunks])
         name = digest(texts)
     listed = replace(chunked, chunks=[replace(each, compressed=b"") for each in chunked.chunks], texts=name)
-    return Stored(b"".join((before, msgspec.json.encode(listed), after)), texts)
+    return StoredDocument(b"".join((before, msgspec.json.encode(listed), after)), texts)
 
 
 def with_texts(chunks: Sequence[TextChunk], texts: bytes) -> list[TextChunk]:
@@ -116,7 +118,7 @@ def with_texts(chunks: Sequence[TextChunk], texts: bytes) -> list[TextChunk]:
     return [replace(chunk, compressed=each) for chunk, each in zip(chunks, compressed, strict=True)]
 
 
-def as_sent(stored: Stored) -> Iterator[bytes]:
+def as_sent(stored: StoredDocument) -> Iterator[bytes]:
     """Yield the pieces of a stored document as it was before `to_store`."""
     texts = map(TextChunk.text, with_texts(chunks_in(stored.document), stored.texts))
     return with_in_place_of_chunks(stored.document, texts)

@@ -3,7 +3,7 @@
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.contents import Contents
-from tasuki.entries.items import Kind, ShallowBody, Space
+from tasuki.entries.items import ItemKind, ShallowBody, Space
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import Keeps
 
@@ -24,7 +24,7 @@ def completed(update: CheckedUpdate, contents: Contents, schema: Schema) -> Chec
     table, config = schema.tables[update.space.name], update.meter_config
     if Keeps.RATES in update.keeps and table.rates_table:
         rates = contents.get(
-            Space(Kind.ROW, table.rates_table), items.rates_key(items.state_id(update.key, table))
+            Space(ItemKind.ROW, table.rates_table), items.rates_key(items.state_id(update.key, table))
         )
         config = p4.config_in(items.calls_in(rates)[0]) if rates else None
     return CheckedUpdate(update.verb, update.space, update.key, body, config)

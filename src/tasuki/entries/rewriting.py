@@ -6,7 +6,7 @@ from dataclasses import replace
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.edits import SetAside
-from tasuki.entries.items import Kind, Space
+from tasuki.entries.items import ItemKind, Space
 from tasuki.entries.rows import UNLIMITED, Row, is_a_meter, item_spaces, spaces_of
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import DefaultAction, Keeps, TableEntry, Update, Verb
@@ -24,7 +24,7 @@ def updates_for(written: SetAside, file: Catalog) -> Iterator[Update]:
 
 def _update(schema: Schema, space: Space, key: bytes, row: Row | None, *, is_in_the_file: bool) -> Update:
     entity = items.unpack(space, key, row.body if row else UNLIMITED, schema.tables)
-    if space.kind is Kind.DEFAULT:
+    if space.kind is ItemKind.DEFAULT:
         return Update(Verb.MODIFY, entity if row else DefaultAction(space.name))
     if is_a_meter(space):
         return Update(Verb.MODIFY, entity)

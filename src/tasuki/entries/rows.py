@@ -13,7 +13,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
+from tasuki.entries.items import SESSION_SPACES, Body, ItemKind, Space
 from tasuki.entries.schema import Schema
 from tasuki.p4.metering.rates import direct_rate_entries, in_earlier_cells, rate_row
 
@@ -50,11 +50,11 @@ def are_alike(one: Row | None, other: Row | None) -> bool:
 
 def spaces_of(schema: Schema) -> Iterator[Space]:
     """Yield every space that has rows, members and groups before the rows that may name them."""
-    for kind in (Kind.MEMBER, Kind.GROUP):
+    for kind in (ItemKind.MEMBER, ItemKind.GROUP):
         yield from (Space(kind, name) for name in schema.profiles)
     for name in schema.tables:
-        if name not in schema.direct_rates and Space(Kind.ROW, name) not in SESSION_SPACES:
-            yield from (Space(Kind.ROW, name), Space(Kind.DEFAULT, name))
+        if name not in schema.direct_rates and Space(ItemKind.ROW, name) not in SESSION_SPACES:
+            yield from (Space(ItemKind.ROW, name), Space(ItemKind.DEFAULT, name))
     if schema.session_spaces:
         yield SESSIONS
 
@@ -64,23 +64,23 @@ def item_spaces(schema: Schema, space: Space) -> tuple[Space, ...]:
     if space == SESSIONS:
         return schema.session_spaces
     rates = rates_table(schema, space)
-    return (space, Space(Kind.ROW, rates.name)) if rates else (space,)
+    return (space, Space(ItemKind.ROW, rates.name)) if rates else (space,)
 
 
 def rates_table(schema: Schema, space: Space) -> p4.TableSignature | None:
-    table = schema.tables.get(space.name) if space.kind is Kind.ROW else None
+    table = schema.tables.get(space.name) if space.kind is ItemKind.ROW else None
     return schema.tables[table.rates_table] if table and table.rates_table else None
 
 
 def is_a_meter(space: Space) -> bool:
-    return space.kind is Kind.ROW and space.name.startswith(p4.RATES_PREFIX)
+    return space.kind is ItemKind.ROW and space.name.startswith(p4.RATES_PREFIX)
 
 
 def rows_in(spaces: Mapping[Space, Items], schema: Schema, space: Space) -> Steps[Rows]:
     """Read one of the `spaces_of` a schema."""
     held, *others = (spaces.get(each, {}) for each in item_spaces(schema, space))
     rates = others[0] if rates_table(schema, space) else {}
-    rows, step, left_out = {}, items.Step(ITEMS_IN_A_STEP), UNLIMITED if is_a_meter(space) else None
+    rows, step, left_out = {}, items.WorkSlice(ITEMS_IN_A_STEP), UNLIMITED if is_a_meter(space) else None
     for key, value in held.items():
         if step.is_full_after(value):
             yield
@@ -95,7 +95,7 @@ def rows_in(spaces: Mapping[Space, Items], schema: Schema, space: Space) -> Step
 
 def items_for(rows: Rows, schema: Schema, space: Space, given: Items) -> Steps[dict[Space, Items]]:
     """Lay rows out for a switch. `given` are the version's own items there, which name a meter's cells."""
-    held, rated, step = {}, {}, items.Step(ITEMS_IN_A_STEP)
+    held, rated, step = {}, {}, items.WorkSlice(ITEMS_IN_A_STEP)
     for key, value in given.items() if is_a_meter(space) else ():
         if step.is_full_after(value):
             yield
@@ -109,7 +109,7 @@ def items_for(rows: Rows, schema: Schema, space: Space, given: Items) -> Steps[d
     if space == SESSIONS:
         return dict.fromkeys(SESSION_SPACES, held)
     if table := rates_table(schema, space):
-        return {space: held, Space(Kind.ROW, table.name): (yield from _rate_items(rated, table.max_size))}
+        return {space: held, Space(ItemKind.ROW, table.name): (yield from _rate_items(rated, table.max_size))}
     return {space: held}
 
 
@@ -119,7 +119,7 @@ def _rate_items(rated: Mapping[int, Row], cell_count: int) -> Steps[Items]:
         return {}
     configs = {row_id: row.rates for row_id, row in rated.items() if row.rates}
     cells = {row_id: row.cell for row_id, row in rated.items() if row.cell is not None}
-    held, step = {}, items.Step(ITEMS_IN_A_STEP)
+    held, step = {}, items.WorkSlice(ITEMS_IN_A_STEP)
     for entry in in_earlier_cells(direct_rate_entries(configs), cells, cell_count).rows:
         value = items.value_of(0, items.encode_body(Body((), items.pack_calls(entry.calls))))
         held[items.row_key(entry.match, 0)] = value

@@ -14,7 +14,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import _reading
-from tasuki.entries.items import Kind, Space
+from tasuki.entries.items import ItemKind, Space
 from tasuki.entries.schema import CheckedUpdate
 from tasuki.entries.updates import Keeps, Rejection, Verb
 from tasuki.p4.faults import names_ending_in
@@ -33,7 +33,7 @@ _TABLE = re.compile(rb'"table"\s*:\s*"([^"\\]{1,1024})"')
 _MOST_FIELDS, _MOST_BITS, _LONGEST_ACTION_NAME_BYTES = 32, 128, 255
 
 
-class Run(msgspec.Struct, frozen=True, gc=False):
+class UpdateRun(msgspec.Struct, frozen=True, gc=False):
     """Updates that are sound in themselves. Deletes have no `bodies`."""
 
     verb: Verb
@@ -48,21 +48,21 @@ class Run(msgspec.Struct, frozen=True, gc=False):
             for k, body in zip_longest(self.keys, self.bodies)
         )
 
-    def in_parts(self) -> Iterator["Run"]:
+    def in_parts(self) -> Iterator["UpdateRun"]:
         for start in range(0, len(self.keys), MOST_ROWS_IN_A_RUN):
             part = slice(start, start + MOST_ROWS_IN_A_RUN)
-            yield Run(self.verb, self.space, self.keys[part], self.bodies[part], self.keeps)
+            yield UpdateRun(self.verb, self.space, self.keys[part], self.bodies[part], self.keeps)
 
 
-Checked = Sequence[CheckedUpdate | Run | Rejection]
+Checked = Sequence[CheckedUpdate | UpdateRun | Rejection]
 """The updates of one write, once each has been checked against a schema."""
 
 
 def count_updates(checked: Checked) -> int:
-    return sum(len(each.keys) if isinstance(each, Run) else 1 for each in checked)
+    return sum(len(each.keys) if isinstance(each, UpdateRun) else 1 for each in checked)
 
 
-def is_within_limits(runs: Sequence[Run], tables: Mapping[str, p4.TableSignature]) -> bool:
+def is_within_limits(runs: Sequence[UpdateRun], tables: Mapping[str, p4.TableSignature]) -> bool:
     match_words = sum(len(run.keys) * tables[run.space.name].match_words for run in runs)
     return count_updates(runs) <= MOST_UPDATES and match_words <= MAX_MATCH_WORDS
 
@@ -121,7 +121,9 @@ class JsonReader:
         self._names = [table.name for table in usual.values()]
         self._forms = [_json_form(alias, table) for alias, table in usual.items()]
 
-    def read(self, rows: bytes, verb: Verb, *, with_orders: bool = False) -> Iterator[Run | list[bytes]]:
+    def read(
+        self, rows: bytes, verb: Verb, *, with_orders: bool = False
+    ) -> Iterator[UpdateRun | list[bytes]]:
         """Read valid JSON values with commas in between. Yield runs, and lists of the texts of other rows.
 
         `with_orders`, a run's `bodies` are values of order 0.
@@ -129,16 +131,16 @@ class JsonReader:
         return _named(_reading.read_json(rows, self._forms, _VERB_NUMBERS[verb], with_orders), self._names)
 
 
-def read_updates(updates: list[bytes], forms: Mapping[str, TableForm]) -> Iterator[Run | list[bytes]]:
+def read_updates(updates: list[bytes], forms: Mapping[str, TableForm]) -> Iterator[UpdateRun | list[bytes]]:
     """As `JsonReader.read`, for P4Runtime's encoded `Update` messages. `forms` are by the tables' names."""
     return _named(_reading.read_protobuf(updates, list(forms.values())), list(forms))
 
 
 def _named(
     found: Iterable[tuple[int, int, list[bytes], list[bytes]]], names: Sequence[str]
-) -> Iterator[Run | list[bytes]]:
+) -> Iterator[UpdateRun | list[bytes]]:
     for place, verb, keys, bodies in found:
-        yield keys if place < 0 else Run(_VERBS[verb], Space(Kind.ROW, names[place]), keys, bodies)
+        yield keys if place < 0 else UpdateRun(_VERBS[verb], Space(ItemKind.ROW, names[place]), keys, bodies)
 
 
 def _json_form(alias: str, table: p4.TableSignature) -> TableForm:

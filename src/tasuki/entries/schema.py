@@ -8,21 +8,21 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import groups, items
-from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
+from tasuki.entries.items import SESSION_SPACES, ItemKind, PackedCall, Space
 from tasuki.entries.updates import (
     Code,
     DefaultAction,
-    Group,
     Keeps,
-    Member,
+    ProfileMember,
     Rejection,
+    SelectorGroup,
     TableEntry,
     Update,
     Verb,
 )
 from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, TableSignature
-from tasuki.p4.faults import Place, Value, find, full_name, read_number, shown, unknown
+from tasuki.p4.faults import ErrorContext, Value, find, full_name, read_number, shown, unknown
 from tasuki.p4.key_conversion import fault_in_match
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
 from tasuki.p4.types.description import Types
@@ -100,21 +100,21 @@ class Schema:
             parameters |= {name: {each.name: each.bits for each in p} for name, p in table.actions.items()}
         added: dict[str, dict[str, str]] = {action: {} for action in given}
         for action, values in given.items():
-            with Place("added_params"):
+            with ErrorContext("added_params"):
                 widths = find(parameters, action, "action")
                 for name, value in values.items():
-                    with Place("action", action):
+                    with ErrorContext("action", action):
                         added[action][name] = f"{read_number(value, find(widths, name, 'parameter')):x}"
         return replace(self, added_params=added)
 
     def with_owned_tables(self, given: Iterable[str]) -> "Schema":
         """Raises `InputError` for a name that is not, or does not end, the name of just one table."""
         declared = [name for name, table in self.tables.items() if table.is_declared]
-        with Place("owned_tables"):
+        with ErrorContext("owned_tables"):
             return replace(self, owned_tables=tuple(sorted({full_name(n, declared, "table") for n in given})))
 
     def is_owned(self, space: Space) -> bool:
-        return space.kind in (Kind.ROW, Kind.DEFAULT) and space.name in self.owned_tables
+        return space.kind in (ItemKind.ROW, ItemKind.DEFAULT) and space.name in self.owned_tables
 
     def added_arguments(self, action: str) -> dict[str, int]:
         return {name: int(value, 16) for name, value in self.added_params.get(action, {}).items()}
@@ -150,29 +150,33 @@ class Schema:
         """Say whether the schema has a space at all. One table of sessions stands for both."""
         if space in SESSION_SPACES:
             return bool(self.session_spaces)
-        return space.name in (self.tables if space.kind in (Kind.ROW, Kind.DEFAULT) else self.profiles)
+        return space.name in (
+            self.tables if space.kind in (ItemKind.ROW, ItemKind.DEFAULT) else self.profiles
+        )
 
     def is_writable(self, space: Space) -> bool:
         """Say whether a space's items are the tenant's to write, and not the program's own."""
-        table = self.tables.get(space.name) if space.kind in (Kind.ROW, Kind.DEFAULT) else None
+        table = self.tables.get(space.name) if space.kind in (ItemKind.ROW, ItemKind.DEFAULT) else None
         if table is None:
             return self.can_hold(space)
-        if space.kind is Kind.DEFAULT:
+        if space.kind is ItemKind.DEFAULT:
             return not table.has_const_default
         return bool(table.keys) and not table.has_const_entries
 
     def actions_of(self, space: Space) -> Mapping[str, tuple[p4.Parameter, ...]]:
         """Return the actions that a space's items may call."""
-        is_a_table = space.kind in (Kind.ROW, Kind.DEFAULT)
+        is_a_table = space.kind in (ItemKind.ROW, ItemKind.DEFAULT)
         return self.tables[space.name if is_a_table else self.profiles[space.name].tables[0]].actions
 
     @cached_property
     def call_bytes(self) -> Mapping[Space, int]:
         """For each space whose items may be groups, what one of their members takes on the switches."""
-        sizes = {Space(Kind.ROW, n): groups.call_bytes(t) for n, t in self.tables.items() if t.has_selector}
+        sizes = {
+            Space(ItemKind.ROW, n): groups.call_bytes(t) for n, t in self.tables.items() if t.has_selector
+        }
         for name, profile in self.profiles.items():
             if profile.has_selector:
-                sizes[Space(Kind.GROUP, name)] = sum(
+                sizes[Space(ItemKind.GROUP, name)] = sum(
                     groups.call_bytes(self.tables[t]) for t in profile.tables
                 )
         return sizes
@@ -192,11 +196,11 @@ class Schema:
 
     def capacity(self, space: Space) -> int:
         """Say how many items a space may hold."""
-        if space.kind in (Kind.MEMBER, Kind.GROUP):
+        if space.kind in (ItemKind.MEMBER, ItemKind.GROUP):
             return self.profiles[space.name].max_size if space.name in self.profiles else 0
         if space.name not in self.tables:
             return 0
-        return self.tables[space.name].max_size if space.kind is Kind.ROW else 1
+        return self.tables[space.name].max_size if space.kind is ItemKind.ROW else 1
 
     def check(self, update: Update) -> CheckedUpdate | Rejection:
         """Check every name and width of an update, and pack it."""
@@ -214,7 +218,7 @@ class Schema:
 
     def allows_all_of(self, origin: "Schema", space: Space) -> bool:
         """Say whether any one item that another version allows in a space fits this one too."""
-        if space.kind in (Kind.ROW, Kind.DEFAULT):
+        if space.kind in (ItemKind.ROW, ItemKind.DEFAULT):
             return self._allows_table_of(origin, space.name)
         old, new = origin.profiles.get(space.name), self.profiles.get(space.name)
         if old is None or new is None or (old.tables, old.has_selector) != (new.tables, new.has_selector):
@@ -244,8 +248,8 @@ class Schema:
         Items go by position, so a table's keys and an action's parameters must have kept their order.
         """
         entity = items.unpack(space, key, body, origin.tables)
-        if isinstance(entity, Member | Group):
-            calls = [entity.call] if isinstance(entity, Member) and entity.call else []
+        if isinstance(entity, ProfileMember | SelectorGroup):
+            calls = [entity.call] if isinstance(entity, ProfileMember) and entity.call else []
             table = origin.profiles[space.name].tables[0]
         else:
             calls = list(items.unpack_calls(items.decode_body(body).calls))
@@ -262,7 +266,11 @@ class Schema:
                 entity = replace(entity, calls=())
         if rejection := self._why_unsound(Update(Verb.MODIFY, entity)):
             return rejection.message
-        new_table = self.profiles[space.name].tables[0] if isinstance(entity, Member | Group) else table
+        new_table = (
+            self.profiles[space.name].tables[0]
+            if isinstance(entity, ProfileMember | SelectorGroup)
+            else table
+        )
         for call in calls:
             old_names = [parameter.name for parameter in origin.tables[table].actions[call.action]]
             new_parameters = self.tables[new_table].actions.get(call.action, ())
@@ -279,7 +287,7 @@ class Schema:
 
     def _why_unsound(self, update: Update) -> Rejection | None:
         entity = update.entity
-        if not isinstance(entity, Member) and len(entity.metadata) > MOST_METADATA_BYTES:
+        if not isinstance(entity, ProfileMember) and len(entity.metadata) > MOST_METADATA_BYTES:
             return _invalid(f"its metadata has more than {MOST_METADATA_BYTES} bytes")
         if isinstance(entity, TableEntry | DefaultAction):
             table = self.tables.get(entity.table)
@@ -293,7 +301,7 @@ class Schema:
             return Rejection(Code.NOT_FOUND, str(unknown("action profile", entity.profile, self.profiles)))
         if not 0 <= entity.id <= _LARGEST_ID:
             return _invalid("an id has 32 bits")
-        if isinstance(entity, Group):
+        if isinstance(entity, SelectorGroup):
             return _check_group(
                 entity, profile, min((self.most_calls[t] for t in profile.tables), default=groups.MOST_CALLS)
             )
@@ -326,7 +334,7 @@ class Schema:
                 return rejection
         return None
 
-    def _check_member(self, member: Member, profile: ActionProfile) -> Rejection | None:
+    def _check_member(self, member: ProfileMember, profile: ActionProfile) -> Rejection | None:
         if member.call is None:
             return _invalid("a member needs an action")
         for table in profile.tables:
@@ -360,7 +368,7 @@ def _check_default(verb: Verb, default: DefaultAction, table: TableSignature) ->
     return _check_call(default.call, table) if default.call else None
 
 
-def _check_group(group: Group, profile: ActionProfile, most_calls: int) -> Rejection | None:
+def _check_group(group: SelectorGroup, profile: ActionProfile, most_calls: int) -> Rejection | None:
     if not profile.has_selector:
         return _invalid("the action profile has no selector, and so no groups")
     if len(dict(group.members)) < len(group.members):

@@ -16,7 +16,7 @@ from tasuki.p4.types.description import Types
 
 def stale_rows(last_file: Catalog, file: Catalog) -> Steps[dict[str, str]]:
     """Say, by table or meter, why the first such row would mean something else."""
-    old, new, found, step = last_file.schema, file.schema, dict[str, str](), items.Step(ITEMS_IN_A_STEP)
+    old, new, found, step = last_file.schema, file.schema, dict[str, str](), items.WorkSlice(ITEMS_IN_A_STEP)
     typed, untyped = Follower(old, new, drops_arguments=True), Follower(old, replace(new, types=Types()))
     for space in filter(new.is_writable, spaces_of(old)):
         if not (last_file.base.get(space) and old.is_writable(space) and typed.is_retyped(space)):

@@ -3,7 +3,7 @@
 from collections import deque
 from itertools import chain, takewhile
 
-from tasuki.entries.items import Change, has_idle_timeout
+from tasuki.entries.items import ItemChange, has_idle_timeout
 
 _MOST_RECENT_KEYS = 1 << 19
 """Enough keys for over two seconds of writes.
@@ -23,7 +23,7 @@ class TimedWrites:
         self._recent: deque[tuple[int, list[bytes]]] = deque()
         self._recent_keys = 0
 
-    def note(self, revision: int, changes: list[Change]) -> None:
+    def note(self, revision: int, changes: list[ItemChange]) -> None:
         for change in [change for change in changes if not change.is_new]:
             if change.value and has_idle_timeout(change.value):
                 self._modified_at[change.key] = revision

@@ -39,7 +39,7 @@ class DefaultAction:
 
 
 @dataclass(frozen=True, slots=True)
-class Member:
+class ProfileMember:
     """A member of an action profile. To delete one needs no `call`."""
 
     profile: str
@@ -48,7 +48,7 @@ class Member:
 
 
 @dataclass(frozen=True, slots=True)
-class Group:
+class SelectorGroup:
     """A group of an action selector: pairs of a member's id and its weight. An empty one makes a miss."""
 
     profile: str
@@ -57,7 +57,7 @@ class Group:
     metadata: bytes = b""
 
 
-Entity = TableEntry | DefaultAction | Member | Group
+Entity = TableEntry | DefaultAction | ProfileMember | SelectorGroup
 
 
 class Verb(enum.Enum):

@@ -14,7 +14,7 @@ import msgspec
 
 from tasuki.entries import items
 from tasuki.entries.filling import parameter_name
-from tasuki.entries.items import Body, Kind, Space
+from tasuki.entries.items import Body, ItemKind, Space
 from tasuki.entries.schema import Schema
 
 Arguments = dict[str, list[int | bytes]]
@@ -22,7 +22,7 @@ Arguments = dict[str, list[int | bytes]]
 
 
 def notes_of(space: Space) -> Space:
-    return Space(Kind.NOTE, f"{space.kind.value} {space.name}")
+    return Space(ItemKind.NOTE, f"{space.kind.value} {space.name}")
 
 
 def arguments_in(schema: Schema, space: Space, value: bytes, names: Container[str]) -> Arguments:

@@ -14,7 +14,7 @@ from tasuki.fabric.documents import (
     read_service,
     wrong_target,
 )
-from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
+from tasuki.fabric.needs import ArrayNeed, Needs, StageLayout, StageUse, TableNeed
 from tasuki.fabric.packing import free_room, pack
 from tasuki.fabric.refusal import Reason, Refusal
 from tasuki.fabric.service import STOCK_TAG_BYTES, TAG_BYTES, Demand, Port, Service
@@ -41,7 +41,6 @@ __all__ = [
     "Demand",
     "Endpoint",
     "Fabric",
-    "Layout",
     "Link",
     "Needs",
     "Port",
@@ -49,6 +48,7 @@ __all__ = [
     "Refusal",
     "RiskGroup",
     "Service",
+    "StageLayout",
     "StageUse",
     "StockSwitch",
     "Switch",

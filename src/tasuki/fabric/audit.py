@@ -3,13 +3,13 @@
 from collections.abc import Iterable, Iterator
 from itertools import zip_longest
 
-from tasuki.fabric.needs import Layout, Needs, StageUse, TableNeed
+from tasuki.fabric.needs import Needs, StageLayout, StageUse, TableNeed
 from tasuki.fabric.topology import SwitchModel
 
 _RESOURCES = ("table slots", "SRAM blocks", "TCAM blocks", "arrays")
 
 
-def stage_use(segments: Iterable[tuple[Layout, Needs]]) -> tuple[StageUse, ...]:
+def stage_use(segments: Iterable[tuple[StageLayout, Needs]]) -> tuple[StageUse, ...]:
     """What these segments take of one switch together. Their layouts must have no faults."""
     taken: dict[int, list[int]] = {}
     for layout, needs in segments:
@@ -50,7 +50,7 @@ def overuse(model: SwitchModel, use: tuple[StageUse, ...]) -> list[str]:
     return faults
 
 
-def layout_faults(needs: Needs, layout: Layout) -> list[str]:
+def layout_faults(needs: Needs, layout: StageLayout) -> list[str]:
     """Every way in which the layout gives the segment less than it needs, or breaks its order."""
     faults = [fault for table in needs.tables for fault in _table_faults(table, needs, layout)]
     faults += [f"array {a.name} has no stage" for a in needs.arrays if layout.arrays.get(a.name, -1) < 0]
@@ -59,7 +59,7 @@ def layout_faults(needs: Needs, layout: Layout) -> list[str]:
     return faults + [f"{name} has a stage, and needs none" for name in sorted(strangers)]
 
 
-def _table_faults(table: TableNeed, needs: Needs, layout: Layout) -> Iterator[str]:
+def _table_faults(table: TableNeed, needs: Needs, layout: StageLayout) -> Iterator[str]:
     parts = layout.tables.get(table.name)
     if not parts:
         yield f"table {table.name} has no stage"

@@ -45,7 +45,7 @@ _Positive = Annotated[int, msgspec.Meta(ge=1, lt=_MOST)]
 _PortNumber = Annotated[int, msgspec.Meta(ge=0, lt=_DROP_PORT)]
 
 
-class _Model(msgspec.Struct):
+class _ModelDocument(msgspec.Struct):
     stages: Annotated[int, msgspec.Meta(ge=0, le=4096)]
     tables_per_stage: _Count = 0
     sram_blocks_per_stage: _Count = 0
@@ -56,7 +56,7 @@ class _Model(msgspec.Struct):
     target: Literal["emulator", "bmv2"] | UnsetType = UNSET
 
 
-class _Switch(msgspec.Struct):
+class _SwitchDocument(msgspec.Struct):
     name: _Name
     model: str
     domain: str | None = None
@@ -80,8 +80,8 @@ class _Fabric(msgspec.Struct, omit_defaults=True):
     name: str
     metadata_budget_bytes: _Positive
     mtu_bytes: Annotated[int, msgspec.Meta(ge=64, le=65535)]
-    models: dict[str, _Model]
-    switches: Annotated[list[_Switch], msgspec.Meta(min_length=1)]
+    models: dict[str, _ModelDocument]
+    switches: Annotated[list[_SwitchDocument], msgspec.Meta(min_length=1)]
     links: list[_Link]
     endpoints: list[_Endpoint]
     reserve_percent: Annotated[float, msgspec.Meta(ge=0, lt=100)] | None = None
@@ -115,8 +115,8 @@ class _Service(msgspec.Struct):
 
 
 _NESTED: Mapping[str, type[msgspec.Struct]] = {
-    "models": _Model,
-    "switches": _Switch,
+    "models": _ModelDocument,
+    "switches": _SwitchDocument,
     "links": _Link,
     "endpoints": _Endpoint,
     "ports": _Port,
@@ -183,7 +183,7 @@ def load_fabric(document: bytes | Mapping[str, Any]) -> Fabric:
     return replace(fabric, reserve_percent=read.reserve_percent)
 
 
-def _stock_switch(switch: _Switch, model: _Model, place: str) -> StockSwitch | None:
+def _stock_switch(switch: _SwitchDocument, model: _ModelDocument, place: str) -> StockSwitch | None:
     if model.target != "bmv2":
         if (switch.p4runtime, switch.device_id, switch.ports) != (UNSET, UNSET, UNSET):
             raise InputError(f"{place}: only with `target: bmv2` has a switch p4runtime, device_id or ports.")
@@ -212,7 +212,9 @@ def _check_stock_switches(fabric: Fabric) -> None:
 def dump_fabric(fabric: Fabric) -> bytes:
     """The JSON that `load_fabric` reads back to an equal fabric."""
     models = {switch.model.name: switch.model for switch in fabric.switches.values()}
-    written = {name: msgspec.convert(model, _Model, from_attributes=True) for name, model in models.items()}
+    written = {
+        name: msgspec.convert(model, _ModelDocument, from_attributes=True) for name, model in models.items()
+    }
     for model in written.values() if fabric.is_stock else ():
         model.target = "bmv2"
     return msgspec.json.encode(
@@ -229,9 +231,13 @@ def dump_fabric(fabric: Fabric) -> bytes:
     )
 
 
-def _written_switch(switch: Switch) -> _Switch:
+def _written_switch(switch: Switch) -> _SwitchDocument:
     common, stock = (switch.name, switch.model.name, switch.domain), switch.stock
-    return _Switch(*common, stock.address, stock.device_id, dict(stock.ports)) if stock else _Switch(*common)
+    return (
+        _SwitchDocument(*common, stock.address, stock.device_id, dict(stock.ports))
+        if stock
+        else _SwitchDocument(*common)
+    )
 
 
 def load_service(document: Mapping[str, Any], fabric: Fabric) -> Service:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-from tasuki.fabric.needs import Layout, Needs, StageUse, TableNeed
+from tasuki.fabric.needs import Needs, StageLayout, StageUse, TableNeed
 
 if TYPE_CHECKING:
     from ortools.sat.python.cp_model import CpModel, IntVar
@@ -26,7 +26,7 @@ class _TableVariables:
         model.add(self.first <= self.last)
 
 
-def pack_exactly(needs: Needs, free: Sequence[StageUse]) -> Layout | None:
+def pack_exactly(needs: Needs, free: Sequence[StageUse]) -> StageLayout | None:
     return _solve(needs, free)[0]
 
 
@@ -35,7 +35,7 @@ def cannot_pack(needs: Needs, free: Sequence[StageUse]) -> bool:
     return _solve(needs, free) == (None, True)
 
 
-def _solve(needs: Needs, free: Sequence[StageUse]) -> tuple[Layout | None, bool]:
+def _solve(needs: Needs, free: Sequence[StageUse]) -> tuple[StageLayout | None, bool]:
     """A layout if one is found, and whether the question is settled."""
     # Importing OR-Tools takes half a second and 100 MB, which a switch must not pay.
     from ortools.sat.python import cp_model
@@ -70,7 +70,9 @@ def _solve(needs: Needs, free: Sequence[StageUse]) -> tuple[Layout | None, bool]
         )
         for table, t in zip(needs.tables, tables, strict=True)
     }
-    return Layout(parts, {a.name: list(map(value, choices)).index(1) for a, choices in arrays.items()}), True
+    return StageLayout(
+        parts, {a.name: list(map(value, choices)).index(1) for a, choices in arrays.items()}
+    ), True
 
 
 def _shares(model: "CpModel", blocks: int, present: list["IntVar"], free: list[int]) -> list["IntVar"]:

@@ -53,7 +53,7 @@ class Needs:
 
 
 @dataclass(frozen=True, slots=True)
-class Layout:
+class StageLayout:
     """Each table's (stage, SRAM blocks, TCAM blocks) in each stage it is in, and each array's stage."""
 
     tables: Mapping[str, tuple[tuple[int, int, int], ...]]

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki.fabric.exact_packing import pack_exactly
-from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
+from tasuki.fabric.needs import ArrayNeed, Needs, StageLayout, StageUse, TableNeed
 from tasuki.fabric.topology import SwitchModel
 
 _PASSES_PER_TRY = 4
@@ -22,16 +22,16 @@ _Edges = Sequence[Sequence[tuple[int, int]]]
 
 
 @dataclass(slots=True)
-class _Room:
+class _StageRoom:
     """What is left in each stage."""
 
     slots: list[int]
     sram: list[int]
     tcam: list[int]
 
-    def copy(self, *, mirrored: bool) -> "_Room":
+    def copy(self, *, mirrored: bool) -> "_StageRoom":
         step = -1 if mirrored else 1
-        return _Room(self.slots[::step], self.sram[::step], self.tcam[::step])
+        return _StageRoom(self.slots[::step], self.sram[::step], self.tcam[::step])
 
     def take(self, stage: int, sram: int, tcam: int) -> _Parts:
         """The earliest blocks from `stage` on. What does not fit gets a stage past the last."""
@@ -56,7 +56,7 @@ class _Room:
 
 def pack(
     needs: Needs, model: SwitchModel, used: tuple[StageUse, ...] = (), *, thorough: bool = False
-) -> Layout | None:
+) -> StageLayout | None:
     """A layout in the room that `used` leaves, if one is found. The same arguments give the same layout.
 
     By default this takes a few milliseconds at most, and may miss a tight fit. With `thorough` it goes on to
@@ -74,7 +74,7 @@ def pack(
 
 def pack_together(
     segments: Sequence[Needs], model: SwitchModel, used: tuple[StageUse, ...], *, thorough: bool
-) -> list[Layout] | None:
+) -> list[StageLayout] | None:
     """Pack several segments at once, since one by one the first might take stages that the last needs."""
     tables: list[TableNeed] = []
     arrays: list[ArrayNeed] = []
@@ -91,7 +91,7 @@ def pack_together(
     for number, needs in enumerate(segments):
         own_tables = {table.name: whole.tables[f"{number}/{table.name}"] for table in needs.tables}
         own_arrays = {array.name: whole.arrays[f"{number}/{array.name}"] for array in needs.arrays}
-        layouts.append(Layout(own_tables, own_arrays))
+        layouts.append(StageLayout(own_tables, own_arrays))
     return layouts
 
 
@@ -139,8 +139,8 @@ def chain_stages(needs: Needs, model: SwitchModel) -> list[int]:
 
 def _try_packing(
     needs: Needs, model: SwitchModel, free: Sequence[StageUse], attempt: int, rng: random.Random
-) -> Layout | None:
-    room = _Room([s.tables for s in free], [s.sram_blocks for s in free], [s.tcam_blocks for s in free])
+) -> StageLayout | None:
+    room = _StageRoom([s.tables for s in free], [s.sram_blocks for s in free], [s.tcam_blocks for s in free])
     arrays = _place_arrays(needs, room, [stage.arrays for stage in free], attempt, rng)
     if arrays is None:
         return None
@@ -150,12 +150,12 @@ def _try_packing(
             if number % 2:
                 placed = [[(model.stages - 1 - s, sram, tcam) for s, sram, tcam in p[::-1]] for p in placed]
             tables = {table.name: tuple(parts) for table, parts in zip(needs.tables, placed, strict=True)}
-            return Layout(tables, arrays)
+            return StageLayout(tables, arrays)
     return None
 
 
 def _place_arrays(
-    needs: Needs, room: _Room, places: list[int], attempt: int, rng: random.Random
+    needs: Needs, room: _StageRoom, places: list[int], attempt: int, rng: random.Random
 ) -> dict[str, int] | None:
     """An array may be in any stage. At first it gets the last, which chains of tables reach least."""
     stages = {}
@@ -169,7 +169,7 @@ def _place_arrays(
     return stages
 
 
-def _passes(needs: Needs, room: _Room, urgency: Sequence[float]) -> Iterator[list[_Parts]]:
+def _passes(needs: Needs, room: _StageRoom, urgency: Sequence[float]) -> Iterator[list[_Parts]]:
     """Forward and backward passes in turn. A backward pass counts stages from the last."""
     before: _Edges = [table.after for table in needs.tables]
     behind: list[list[tuple[int, int]]] = [[] for _ in needs.tables]

@@ -23,7 +23,7 @@ _PLAIN_VALUES = {
 }
 
 
-class _Loader(yaml.SafeLoader):
+class _YamlLoader(yaml.SafeLoader):
     yaml_implicit_resolvers: dict[Any, Any] = {}  # noqa: RUF012
     what = ""
 
@@ -49,18 +49,18 @@ class _Loader(yaml.SafeLoader):
         return super().construct_document(node)
 
 
-def _integer(_loader: _Loader, node: yaml.ScalarNode) -> int:
+def _integer(_loader: _YamlLoader, node: yaml.ScalarNode) -> int:
     return int(node.value.replace("_", ""), 0)
 
 
-def _number(loader: _Loader, node: yaml.ScalarNode) -> int | float:
+def _number(loader: _YamlLoader, node: yaml.ScalarNode) -> int | float:
     return whole_if_possible(loader.construct_yaml_float(node))
 
 
 for _tag, _pattern in _PLAIN_VALUES.items():
-    _Loader.add_implicit_resolver(_TAG + _tag, re.compile(rf"(?:{_pattern})\Z"), None)
-_Loader.add_constructor(f"{_TAG}int", _integer)
-_Loader.add_constructor(f"{_TAG}float", _number)
+    _YamlLoader.add_implicit_resolver(_TAG + _tag, re.compile(rf"(?:{_pattern})\Z"), None)
+_YamlLoader.add_constructor(f"{_TAG}int", _integer)
+_YamlLoader.add_constructor(f"{_TAG}float", _number)
 
 
 def _note_on_no_break_spaces(text: bytes) -> str:
@@ -73,7 +73,7 @@ def _note_on_no_break_spaces(text: bytes) -> str:
 def parse_yaml(text: bytes, what: str) -> Any:
     """`what` names the text in errors."""
     try:
-        loader = _Loader(text)
+        loader = _YamlLoader(text)
         loader.what = what
         return loader.get_single_data()
     except yaml.MarkedYAMLError as error:

@@ -65,7 +65,7 @@ class Message(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class Reading:
+class QueueReading:
     """How far one stream of a role has read. Sending the same reading again is harmless.
 
     The controller has the messages of each kind up to `confirmed`, which is by `position_key`. Of the queue
@@ -84,7 +84,7 @@ class Reading:
 
 
 @dataclass(frozen=True, slots=True)
-class Batch:
+class ListenerBatch:
     """A listener's next messages, by number.
 
     The batch `is_last` if no others wait. The listener `must_confirm` some before it is given any more.
@@ -237,11 +237,13 @@ class ControllerQueue:
         if item.message.kind != PACKET_IN:
             self._latest_digests[item.message] = item.number
 
-    def serve(self, listeners: frozenset[str], reading: Reading | None, stamp: Stamp, now_s: float) -> Batch:
+    def serve(
+        self, listeners: frozenset[str], reading: QueueReading | None, stamp: Stamp, now_s: float
+    ) -> ListenerBatch:
         """Take in which roles listen, and give one of them its next messages."""
         self.set_listeners(listeners, stamp)
         self.expire_packet_ins(now_s - WAIT_FOR_A_LISTENER_S)
-        return self.read(reading, stamp) if reading else Batch(self.name)
+        return self.read(reading, stamp) if reading else ListenerBatch(self.name)
 
     def set_listeners(self, roles: frozenset[str], stamp: Stamp) -> None:
         """Set the listeners.
@@ -281,19 +283,19 @@ class ControllerQueue:
         while self._items and is_expired(self._items[0]):
             self._lose_oldest()
 
-    def read(self, reading: Reading, stamp: Stamp) -> Batch:
+    def read(self, reading: QueueReading, stamp: Stamp) -> ListenerBatch:
         """Note how far a stream has come, and give it the messages that follow."""
         cursor = self._cursors.get(reading.role)
         if cursor is None or stamp < cursor.stamp:
-            return Batch(self.name)
+            return ListenerBatch(self.name)
         if reading.queue != self.name:
             reading = replace(reading, fetched_through=reading.fetched_through and 0, unusable=frozenset())
         cursor.stamp, cursor.is_overrun = stamp, False
         self._release(cursor, reading)
         after = reading.fetched_through
-        return Batch(self.name) if after is None else self._take(cursor, after)
+        return ListenerBatch(self.name) if after is None else self._take(cursor, after)
 
-    def _release(self, cursor: _Cursor, reading: Reading) -> None:
+    def _release(self, cursor: _Cursor, reading: QueueReading) -> None:
         is_in_doubt = cursor.stream not in (None, reading.stream)
         taken, cursor.taken = cursor.taken, []
         cursor.stream = None if reading.is_final else reading.stream
@@ -307,7 +309,7 @@ class ControllerQueue:
             else:
                 cursor.taken.append(item)
 
-    def _take(self, cursor: _Cursor, after: int) -> Batch:
+    def _take(self, cursor: _Cursor, after: int) -> ListenerBatch:
         """Take a listener's next messages.
 
         Any that were taken before, and that the leader lacks, come first.
@@ -329,7 +331,7 @@ class ControllerQueue:
             batch.append((item.number, item.message))
             batch_bytes += item.message.size_bytes
         self._trim()
-        return Batch(
+        return ListenerBatch(
             self.name,
             tuple(batch),
             is_last=not again and cursor.next == self._end,

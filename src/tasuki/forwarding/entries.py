@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tasuki.fabric.cost import array_blocks
-from tasuki.forwarding.pages import Shape
+from tasuki.forwarding.pages import DeclaredShape
 
 TO_STANDBY = 0xFFFF
 """The next-hop group by which an owner's `Run` passes packets on, unrun, while its standby runs them."""
@@ -36,8 +36,8 @@ class Register:
     presets: str = ""
 
     @property
-    def shape(self) -> Shape:
-        return Shape(self.width_bits, self.size, self.is_signed)
+    def shape(self) -> DeclaredShape:
+        return DeclaredShape(self.width_bits, self.size, self.is_signed)
 
     @property
     def sram_blocks(self) -> int:
@@ -45,29 +45,29 @@ class Register:
 
 
 # Entries are msgspec structs because there are very many, and their union crosses the wire.
-class Hop(msgspec.Struct, frozen=True, array_like=True):
+class NextHop(msgspec.Struct, frozen=True, array_like=True):
     """An entry on a neighbour, by its index among that node's entries of the same generation."""
 
     node: str
     entry: int
 
 
-class _Action(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class _RouteAction(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class Ingress(_Action, frozen=True):
+class Ingress(_RouteAction, frozen=True):
     """On an endpoint: takes a port's packets, and gives each flow group i with probability shares[i]."""
 
     port: int
     shares: tuple[float, ...]
 
 
-class Forward(_Action, frozen=True):
+class Forward(_RouteAction, frozen=True):
     """Passes packets, or a stream's messages, along group 0."""
 
 
-class Run(_Action, frozen=True):
+class Run(_RouteAction, frozen=True):
     """Runs a segment as if the packet came in on `in_port`, and takes the group of its output port.
 
     Each pass through the program has entries of its own, so the graph stays acyclic and counts the passes. An
@@ -81,7 +81,7 @@ class Run(_Action, frozen=True):
     is_resumed: bool = False
 
 
-class Deliver(_Action, frozen=True):
+class Deliver(_RouteAction, frozen=True):
     """On an endpoint: hands the packet to a port's host.
 
     An entry that `resumes` an older generation is for packets that wait on the endpoint's own switches, or
@@ -92,7 +92,7 @@ class Deliver(_Action, frozen=True):
     resumes: int = 0
 
 
-class Resume(_Action, frozen=True):
+class Resume(_RouteAction, frozen=True):
     """Passes along group 0 the packets that are buffered here, at a group of an older generation's entry.
 
     With no group, nothing can finish them. Their flow may have a path, so they count as `switch_failure`.
@@ -117,14 +117,14 @@ class Purpose(enum.IntEnum):
     """From a holder of an earlier generation to a holder of this generation."""
 
 
-class Export(_Action, frozen=True):
+class Export(_RouteAction, frozen=True):
     """Starts a stream, along group 0. It closes once the holders need that stream no more."""
 
     registers: tuple[Register, ...]
     purpose: Purpose = Purpose.WRITES
 
 
-class Import(_Action, frozen=True):
+class Import(_RouteAction, frozen=True):
     """Ends a stream. A standby that `is_cells_only` has no `Run`, and keeps the cells beside its pipeline."""
 
     registers: tuple[Register, ...]
@@ -132,7 +132,7 @@ class Import(_Action, frozen=True):
     is_cells_only: bool = False
 
 
-class Arbiter(_Action, frozen=True):
+class Arbiter(_RouteAction, frozen=True):
     """Passes a witness's messages on, and keeps the cells for a holder that has lost the other."""
 
     registers: tuple[Register, ...]
@@ -141,7 +141,7 @@ class Arbiter(_Action, frozen=True):
 Action = Ingress | Forward | Run | Deliver | Resume | Export | Import | Arbiter
 
 
-class Entry(msgspec.Struct, frozen=True, array_like=True):
+class RouteEntry(msgspec.Struct, frozen=True, array_like=True):
     """A next-hop group lists its next hop and then its backups: the first whose link is not dead is taken.
 
     A group whose hops are all dead buffers its packets. It drops them as `no_path` if it leads to an invited
@@ -154,14 +154,14 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     """
 
     action: Action
-    groups: Mapping[int, tuple[Hop, ...]]
+    groups: Mapping[int, tuple[NextHop, ...]]
     sources: tuple[str, ...]
     watched: bool = False
     turn: Turn = ()
     is_passed: bool = False
 
 
-def blocks_beside_the_pipeline(entries: Iterable[Entry]) -> dict[str, int]:
+def blocks_beside_the_pipeline(entries: Iterable[RouteEntry]) -> dict[str, int]:
     """Gives, by register, the SRAM blocks that a node takes as an arbiter or a cells-only standby."""
     blocks: dict[str, int] = {}
     for action in (entry.action for entry in entries if entry.watched):
@@ -171,24 +171,24 @@ def blocks_beside_the_pipeline(entries: Iterable[Entry]) -> dict[str, int]:
 
 
 def ordered_groups(
-    entries: Mapping[str, Sequence[Entry]],
+    entries: Mapping[str, Sequence[RouteEntry]],
     stateful_segments: Container[int],
-    waiting: Iterable[tuple[Hop, int]] = (),
+    waiting: Iterable[tuple[NextHop, int]] = (),
 ) -> dict[str, dict[int, tuple[int, ...]]]:
     """Finds, by node and entry, the groups from which packets come to a `Run` of one of these segments.
 
     The groups in `waiting` have no hops, and buffer packets that will come to such a `Run` in a later
     generation.
     """
-    groups_before: dict[Hop, list[tuple[Hop, int]]] = defaultdict(list)
+    groups_before: dict[NextHop, list[tuple[NextHop, int]]] = defaultdict(list)
     ahead = []
     for node, of_node in entries.items():
         for index, entry in enumerate(of_node):
             if isinstance(entry.action, Run) and entry.action.segment in stateful_segments:
-                ahead.append(Hop(node, index))
+                ahead.append(NextHop(node, index))
             for group, hops in entry.groups.items():
                 for hop in hops if group != TO_STANDBY else ():
-                    groups_before[hop].append((Hop(node, index), group))
+                    groups_before[hop].append((NextHop(node, index), group))
     found: dict[str, dict[int, tuple[int, ...]]] = {node: {} for node in entries}
     for at, group in waiting:
         found[at.node][at.entry] = (*found[at.node].get(at.entry, ()), group)

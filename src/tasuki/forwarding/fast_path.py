@@ -5,11 +5,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
-from tasuki.forwarding.messages import Update
+from tasuki.forwarding.messages import CellsUpdate
 from tasuki.forwarding.terms import Stamp
 
 
-class Way(NamedTuple):
+class StreamEdge(NamedTuple):
     """One edge of a stream, as a node sees it."""
 
     link: int
@@ -21,7 +21,7 @@ class Subscriber(NamedTuple):
 
     generation: int
     goes_back: bool
-    way: Way
+    way: StreamEdge
 
 
 class SteadyCopy(NamedTuple):
@@ -37,7 +37,7 @@ class AwaitedExport(NamedTuple):
     `digests_made` is how many digests of each kind had been made by then.
     """
 
-    updates: Sequence[Update]
+    updates: Sequence[CellsUpdate]
     records: bytes
     origins: bytes
     ticks: int
@@ -62,7 +62,7 @@ class SteadyHolder:
     """
 
     number: int
-    way: Way | None
+    way: StreamEdge | None
     goes_back: bool
     is_running: bool
     stamp: Stamp
@@ -95,11 +95,11 @@ class Reclaimed(NamedTuple):
 class FastPath(Protocol):
     """A datapath that serves steady holders and relays.
 
-    It gives the machine each `Writes` or `Receipt` that it cannot serve, and hands back a holder whose
-    receipts are overdue or whose link is congested.
+    It gives the machine each `CellWrites` or `CellsReceipt` that it cannot serve, and hands back a holder
+    whose receipts are overdue or whose link is congested.
     """
 
-    def add_relay(self, generation: int, goes_back: bool, source: Way, onward: Way, /) -> None:
+    def add_relay(self, generation: int, goes_back: bool, source: StreamEdge, onward: StreamEdge, /) -> None:
         """Pass writes and receipts on, in one direction."""
 
     def remove_relays(self, generation: int, /) -> None: ...

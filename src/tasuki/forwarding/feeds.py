@@ -17,8 +17,8 @@ from tasuki.forwarding.packets import REVISIONS
 PIECE_BYTES = 1 << 20
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What changed up to `revision`, since the record before. Each space has an encoded list of `Change`."""
+class FeedRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What changed up to `revision`, since the record before. Each space has an encoded `ItemChange` list."""
 
     revision: int
     changes: Mapping[Space, bytes]
@@ -42,7 +42,7 @@ class Feed(msgspec.Struct, frozen=True, array_like=True):
     segment: int
     after: int | None = None
     through: int = 0
-    records: tuple[Record, ...] = ()
+    records: tuple[FeedRecord, ...] = ()
     floor: int = 0
     stamp: int = 0
     piece: int = 0
@@ -75,12 +75,14 @@ def piece_of(feed: Feed, piece: int) -> Feed:
     for record in feed.records:
         for space, encoded in record.changes.items():
             if -PIECE_BYTES < start < len(encoded):
-                records.append(Record(record.revision, {space: encoded[max(start, 0) : start + PIECE_BYTES]}))
+                records.append(
+                    FeedRecord(record.revision, {space: encoded[max(start, 0) : start + PIECE_BYTES]})
+                )
             start -= len(encoded)
     return msgspec.structs.replace(feed, records=tuple(records), piece=piece, pieces=pieces)
 
 
-class Assembly:
+class FeedAssembly:
     """Puts the feeds to one segment of one generation together again. A first piece always starts afresh."""
 
     def __init__(self) -> None:
@@ -101,11 +103,11 @@ class Assembly:
                 slices.setdefault(record.revision, {}).setdefault(space, []).append(encoded)
         records = []
         for revision, spaces in slices.items():
-            records.append(Record(revision, {space: b"".join(each) for space, each in spaces.items()}))
+            records.append(FeedRecord(revision, {space: b"".join(each) for space, each in spaces.items()}))
         return msgspec.structs.replace(feed, records=tuple(records), piece=0, pieces=1)
 
 
-class Replica(Protocol):
+class BankReplica(Protocol):
     """A bank with its writes. Generations that run the same bank, with the same writes, share one replica."""
 
     through: int
@@ -114,7 +116,7 @@ class Replica(Protocol):
     @property
     def tables(self) -> tuple[str, ...]: ...
     def clear(self) -> None: ...
-    def apply(self, record: Record, /) -> Iterator[None]:
+    def apply(self, record: FeedRecord, /) -> Iterator[None]:
         """Give rows a new state from the record's revision on. It yields now and then, as that takes time."""
 
     def publish(self) -> Iterator[None]:
@@ -127,7 +129,7 @@ class Stamping(Protocol):
     stamp: int
 
     @property
-    def replica(self) -> Replica: ...
+    def replica(self) -> BankReplica: ...
 
 
 def choose_revision(carried: int, runner: Stamping, *, stamps: bool = True) -> int | None:

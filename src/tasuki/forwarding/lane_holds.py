@@ -15,7 +15,7 @@ from tasuki.forwarding.packets import RECORD_HEADER, TAGS, IngressRule
 from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, has_room
 
 
-class Lane(NamedTuple):
+class LaneKey(NamedTuple):
     vni: int
     tag: int
     group: int
@@ -35,10 +35,10 @@ class LaneHolds:
     """No hold is empty."""
 
     def __init__(self) -> None:
-        self.packets: dict[Lane, deque[HeldPacket]] = {}
+        self.packets: dict[LaneKey, deque[HeldPacket]] = {}
         self._bytes: Counter[int] = Counter()  # By VNI.
 
-    def put(self, lane: Lane, packet: HeldPacket) -> bool:
+    def put(self, lane: LaneKey, packet: HeldPacket) -> bool:
         """Says whether there was room."""
         if not has_room(packet.size_bytes, lane.vni, self._bytes, MOST_BUFFERED_BYTES):
             return False
@@ -46,7 +46,7 @@ class LaneHolds:
         self.packets.setdefault(lane, deque()).append(packet)
         return True
 
-    def take(self, lane: Lane, enough_bytes: float = TURN_BYTES) -> Iterator[HeldPacket]:
+    def take(self, lane: LaneKey, enough_bytes: float = TURN_BYTES) -> Iterator[HeldPacket]:
         packets = self.packets[lane]
         while packets and enough_bytes > 0:
             enough_bytes -= packets[0].size_bytes
@@ -57,7 +57,7 @@ class LaneHolds:
             self._bytes = +self._bytes
 
 
-def lease_end(rule: IngressRule | None, lane: Lane) -> float | None:
+def lease_end(rule: IngressRule | None, lane: LaneKey) -> float | None:
     """Returns None if the rule holds no packet of this lane."""
     if rule is None or rule.tag != lane.tag or not rule.lease_ends or lane.group >= len(rule.lease_ends):
         return None

@@ -11,8 +11,8 @@ from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.flow_order import RegisterMarks
 from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.kept_counts import KeptCounts
-from tasuki.forwarding.lane_holds import HeldPacket, Lane, LaneHolds, lease_end
-from tasuki.forwarding.marks import NO_MARK, Mark, Renumbering
+from tasuki.forwarding.lane_holds import HeldPacket, LaneHolds, LaneKey, lease_end
+from tasuki.forwarding.marks import NO_MARK, Mark, MarkRenumbering
 from tasuki.forwarding.packets import (
     COPIED_BYTES,
     DEFERRED_OUTLET,
@@ -41,12 +41,12 @@ from tasuki.forwarding.packets import (
     TRACE_BODY,
     VXLAN_HAS_VNI,
     VXLAN_HEADER_BYTES,
-    Event,
-    Exit,
+    GroupExit,
     IngressRule,
+    PacketEvent,
     Records,
     Rule,
-    Runner,
+    SegmentRunner,
     drop_after_segment,
     fingerprint,
     origin,
@@ -54,10 +54,10 @@ from tasuki.forwarding.packets import (
     split_origins,
     split_records,
 )
-from tasuki.p4 import PASS_PORT, Queue
+from tasuki.p4 import PASS_PORT, OutputQueue
 
 
-class _Packet(NamedTuple):
+class _LoopPacket(NamedTuple):
     """`excess` is `EXCESS` or 0."""
 
     frame: bytes
@@ -66,10 +66,10 @@ class _Packet(NamedTuple):
     mark: Mark = NO_MARK
 
 
-class _Waiting(NamedTuple):
+class _WaitingPacket(NamedTuple):
     """A packet of a batch, with its next tag, the tag that it had here and the group that it took."""
 
-    packet: _Packet
+    packet: _LoopPacket
     next_tag: int
     tag: int
     group: int
@@ -79,14 +79,16 @@ class _Waiting(NamedTuple):
         return RECORD_HEADER.size + len(self.packet.frame)
 
 
-def _unpack(records: Records, origins: Records) -> Iterator[_Waiting]:
+def _unpack(records: Records, origins: Records) -> Iterator[_WaitingPacket]:
     for (next_tag, frame), (revision, tag, group, mark) in zip(
         split_records(records), split_origins(origins), strict=True
     ):
-        yield _Waiting(_Packet(frame, next_tag & EXCESS, revision, mark), next_tag & ~EXCESS, tag, group)
+        yield _WaitingPacket(
+            _LoopPacket(frame, next_tag & EXCESS, revision, mark), next_tag & ~EXCESS, tag, group
+        )
 
 
-def _pack(batch: Iterable[_Waiting]) -> tuple[bytes, bytes]:
+def _pack(batch: Iterable[_WaitingPacket]) -> tuple[bytes, bytes]:
     records, origins = bytearray(), bytearray()
     for packet, next_tag, tag, group in batch:
         records += record(next_tag | packet.excess, packet.frame)
@@ -148,13 +150,13 @@ class PacketLoop:
         self._sampled: set[int] = set()
         self._stray_room_bytes = 0
         self.outlets: dict[int, tuple[bytearray, bytearray]] = {}
-        self.queue_between: Callable[[int, int], Queue] | None = None
+        self.queue_between: Callable[[int, int], OutputQueue] | None = None
         self.ran = False  # Set when a segment with registers runs.
         self._counts: Counter[tuple[int, int]] = Counter()
         self._sent_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
         self._received_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
         self._met = RegisterMarks()
-        self._renumberings: dict[int, Renumbering] = {}  # By tag.
+        self._renumberings: dict[int, MarkRenumbering] = {}  # By tag.
         self.kept = KeptCounts()
 
     def keep_counts_in(self, kept: KeptCounts, /) -> None:
@@ -167,7 +169,7 @@ class PacketLoop:
         self._rules[tag] = rule
         self._sampled.discard(tag)
         if rule and rule.runner:
-            self._renumberings[tag] = Renumbering(rule.ordering.copy_bits)
+            self._renumberings[tag] = MarkRenumbering(rule.ordering.copy_bits)
 
     def set_sampled(self, tag: int, is_sampled: bool, /) -> None:
         """Turns sampling on or off for a tag's present rule, if it has one."""
@@ -191,21 +193,24 @@ class PacketLoop:
         for lane in list(filter(self._has_a_lease, self._holds.packets)):
             exit_ = cast(IngressRule, self._ingress[lane.vni]).exits[lane.group]
             for frame, excess, mark in self._holds.take(lane):
-                self._leave(lane.tag, lane.group, exit_, _Packet(frame, excess, 0, mark))
+                self._leave(lane.tag, lane.group, exit_, _LoopPacket(frame, excess, 0, mark))
         return any(map(self._has_a_lease, self._holds.packets))
 
     def give_up_held(self, vni: int, /) -> None:
         """Moves all of a port's packets that wait for a lease to `NO_ROUTE_OUTLET`."""
         self._give_up([lane for lane in self._holds.packets if lane.vni == vni])
 
-    def _give_up(self, lanes: list[Lane]) -> None:
+    def _give_up(self, lanes: list[LaneKey]) -> None:
         for lane in lanes:
             for frame, excess, mark in self._holds.take(lane, math.inf):
                 self._append(
-                    lane.tag, lane.group, Exit(NO_ROUTE_OUTLET, lane.tag), _Packet(frame, excess, 0, mark)
+                    lane.tag,
+                    lane.group,
+                    GroupExit(NO_ROUTE_OUTLET, lane.tag),
+                    _LoopPacket(frame, excess, 0, mark),
                 )
 
-    def _has_a_lease(self, lane: Lane) -> bool:
+    def _has_a_lease(self, lane: LaneKey) -> bool:
         end = lease_end(self._ingress[lane.vni], lane)
         return end is None or end > self._clock()
 
@@ -218,12 +223,12 @@ class PacketLoop:
         markers = self._received_markers[link]
         for whole_tag, frame in split_records(records):
             if whole_tag == NO_TAG:
-                self._counts[NO_TAG, Event.MALFORMED] += 1
+                self._counts[NO_TAG, PacketEvent.MALFORMED] += 1
             elif whole_tag == MARKER and len(frame) in (REVISION_MARKER.size, MARK_MARKER.size):
                 markers.read(frame)
             else:
                 tag = whole_tag & ~EXCESS
-                self._arrive(link, tag, _Packet(frame, whole_tag & EXCESS, *markers.count(tag)))
+                self._arrive(link, tag, _LoopPacket(frame, whole_tag & EXCESS, *markers.count(tag)))
 
     def enter(self, datagrams: Records, /) -> None:
         """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag.
@@ -233,27 +238,27 @@ class PacketLoop:
         for excess, datagram in split_records(datagrams):
             frame = datagram[VXLAN_HEADER_BYTES:]
             if excess == NO_TAG or len(frame) < ETHERNET_HEADER_BYTES or not datagram[0] & VXLAN_HAS_VNI:
-                self._counts[NO_TAG, Event.MALFORMED] += 1
+                self._counts[NO_TAG, PacketEvent.MALFORMED] += 1
             elif (rule := self._ingress.get(vni := int.from_bytes(datagram[4:7], "big"))) is None:
-                self._stray(_Packet(datagram, excess & EXCESS))
+                self._stray(_LoopPacket(datagram, excess & EXCESS))
             else:
                 self._enter(vni, rule, frame, excess & EXCESS)
 
     def _enter(self, vni: int, rule: IngressRule, frame: bytes, excess: int) -> None:
-        self._counts[rule.tag, Event.ENTERED] += 1
+        self._counts[rule.tag, PacketEvent.ENTERED] += 1
         if rule.renewals:
             rule.renewals[0] = self._clock()
         if len(frame) > rule.most_bytes:
-            self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), _Packet(frame, excess))
+            self._append(rule.tag, 0, GroupExit(rule.too_big, rule.tag), _LoopPacket(frame, excess))
             return
         if len(frame) > rule.most_bytes - rule.growth_bytes:
-            self._append(rule.tag, 0, Exit(MAY_GROW_OUTLET, rule.tag), _Packet(frame, 0))
+            self._append(rule.tag, 0, GroupExit(MAY_GROW_OUTLET, rule.tag), _LoopPacket(frame, 0))
         group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-        mark, lane = rule.lanes.next_mark(group) if rule.lanes else NO_MARK, Lane(vni, rule.tag, group)
+        mark, lane = rule.lanes.next_mark(group) if rule.lanes else NO_MARK, LaneKey(vni, rule.tag, group)
         if self._has_a_lease(lane) and lane not in self._holds.packets:
-            self._leave(rule.tag, group, rule.exits.get(group), _Packet(frame, excess, 0, mark))
+            self._leave(rule.tag, group, rule.exits.get(group), _LoopPacket(frame, excess, 0, mark))
         elif not self._holds.put(lane, HeldPacket(frame, excess, mark)):
-            self._counts[rule.tag, Event.NO_PATH] += 1
+            self._counts[rule.tag, PacketEvent.NO_PATH] += 1
 
     def enter_frames(self, header: bytes, records: bytes, /) -> None:
         """Takes each record's frame as if it had come from a host, behind this VXLAN header."""
@@ -264,10 +269,10 @@ class PacketLoop:
         for link in dead_links:
             for packet, next_tag, tag, group in _unpack(*self.outlets.pop(link, (b"", b""))):
                 if backup := self._first_live_exit(tag, group, dead_links):
-                    self._counts[tag, Event.DEPARTED + link] -= 1
+                    self._counts[tag, PacketEvent.DEPARTED + link] -= 1
                     self._leave(tag, group, backup, packet)
                 else:
-                    self._append(tag, group, Exit(link, next_tag), packet)
+                    self._append(tag, group, GroupExit(link, next_tag), packet)
 
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
@@ -317,8 +322,8 @@ class PacketLoop:
 
     def divide(self, records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:
         """Returns a batch's pieces, in the order in which they began. Each group's packets stay in order."""
-        pieces: list[list[_Waiting]] = []
-        newest: dict[tuple[int, int], list[_Waiting]] = {}
+        pieces: list[list[_WaitingPacket]] = []
+        newest: dict[tuple[int, int], list[_WaitingPacket]] = {}
         sizes_bytes: dict[tuple[int, int], int] = {}
         for each in _unpack(records, origins):
             place = each.tag, each.group
@@ -330,12 +335,14 @@ class PacketLoop:
         return list(map(_pack, pieces))
 
     def readdress(
-        self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
+        self, records: bytes, origins: bytes, tag: int, group: int, exit_: GroupExit, /
     ) -> tuple[bytes, bytes]:
         """Returns the packets that fit an exit, as if they had taken it."""
         packets = (each.packet for each in _unpack(records, origins))
         return _pack(
-            _Waiting(each, exit_.tag, tag, group) for each in packets if len(each.frame) <= exit_.most_bytes
+            _WaitingPacket(each, exit_.tag, tag, group)
+            for each in packets
+            if len(each.frame) <= exit_.most_bytes
         )
 
     def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]:
@@ -352,16 +359,16 @@ class PacketLoop:
         """Returns a batch in which each flow's packets have the order in which they entered."""
         return _pack(sorted(_unpack(records, origins), key=lambda each: each.packet.mark.seniority))
 
-    def _arrive(self, link: int, tag: int, packet: _Packet) -> None:
+    def _arrive(self, link: int, tag: int, packet: _LoopPacket) -> None:
         rule = self._rules.get(tag)
         if rule is None or link not in rule.sources:
-            self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
+            self._counts[NO_TAG, PacketEvent.UNKNOWN_TAG] += 1
         else:
-            self._counts[tag, Event.ARRIVED + link] += 1
+            self._counts[tag, PacketEvent.ARRIVED + link] += 1
             self._show_queues(rule, link)
             self._pass(tag, rule, link, packet)
 
-    def _first_live_exit(self, tag: int, group: int, dead_links: Collection[int]) -> Exit | None:
+    def _first_live_exit(self, tag: int, group: int, dead_links: Collection[int]) -> GroupExit | None:
         entrances = (rule for rule in self._ingress.values() if rule and rule.tag == tag)
         rule = self._rules.get(tag) or next(entrances, None)
         first = rule.exits.get(group) if rule else None
@@ -374,28 +381,30 @@ class PacketLoop:
         if self.queue_between and rule.runner and rule.runner.reads_queues:
             for port, exit_ in rule.exits.items():
                 onward = exit_.backup if exit_ and exit_.outlet >= GATE_OUTLETS else exit_
-                rule.runner.set_queue(port, self.queue_between(link, onward.outlet) if onward else Queue())
+                rule.runner.set_queue(
+                    port, self.queue_between(link, onward.outlet) if onward else OutputQueue()
+                )
 
-    def _pass(self, tag: int, rule: Rule, link: int, packet: _Packet) -> None:
+    def _pass(self, tag: int, rule: Rule, link: int, packet: _LoopPacket) -> None:
         if rule.runner is None:
             self._leave(tag, 0, rule.exits.get(0), packet)
         elif packet.excess and (rule.sheds_excess or self.excess_s > MOST_EXCESS_S):
-            self._counts[tag, Event.OVER_DEMAND] += 1
+            self._counts[tag, PacketEvent.OVER_DEMAND] += 1
         elif rule.may_defer and self._is_out_of_time(id(rule.runner), link):
-            self._append(tag, 0, Exit(DEFERRED_OUTLET, tag), packet)
+            self._append(tag, 0, GroupExit(DEFERRED_OUTLET, tag), packet)
         elif (revision := rule.runner.meet(packet.revision, rule.in_port != PASS_PORT)) is None:
-            self._counts[tag, Event.TOO_LATE] += 1
+            self._counts[tag, PacketEvent.TOO_LATE] += 1
         elif not self._is_in_order(rule, packet):
-            self._counts[tag, Event.OVERTAKEN] += 1
+            self._counts[tag, PacketEvent.OVERTAKEN] += 1
         else:
             started_s = self._cpu_clock()
             self._run(tag, rule, rule.runner, packet._replace(revision=revision))
             if rule.may_defer and (run_s := self._cpu_clock() - started_s):
                 self._turn_s[key := id(rule.runner)] += run_s
                 self._debt_s[key] = max(self._debt_s[key] + run_s - len(packet.frame) * RUN_S_PER_BYTE, 0)
-                self._counts[tag, Event.RUN_US] += round(run_s * 1e6)
+                self._counts[tag, PacketEvent.RUN_US] += round(run_s * 1e6)
 
-    def _is_in_order(self, rule: Rule, packet: _Packet) -> bool:
+    def _is_in_order(self, rule: Rule, packet: _LoopPacket) -> bool:
         return self._met.admit(rule.ordering, packet.mark, packet.frame)
 
     def _is_out_of_time(self, runner: int, link: int) -> bool:
@@ -408,7 +417,7 @@ class PacketLoop:
             self._deferred.add(runner)
         return runner in self._deferred
 
-    def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
+    def _run(self, tag: int, rule: Rule, runner: SegmentRunner, packet: _LoopPacket) -> None:
         """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""
         self.ran |= rule.holder != NO_TAG
         started_s, excess = self._cpu_clock(), packet.excess
@@ -422,28 +431,28 @@ class PacketLoop:
                 is_allowed = allowance and allowance.spend(size_bytes, self._clock(), is_copy=number > 0)
                 if number and not is_allowed:
                     excess, started_s = EXCESS, self._cpu_clock()
-            leaving = _Packet(frame, excess, packet.revision)
+            leaving = _LoopPacket(frame, excess, packet.revision)
             self._leave_segment(tag, rule, port, carried_bytes, leaving, came=packet.frame)
             if not runner.waiting_copies:
                 break
             if excess and self.excess_s + self._cpu_clock() - started_s > MOST_EXCESS_S:
-                self._counts[tag, Event.REPLICATED] += runner.waiting_copies
-                self._counts[tag, Event.OVER_DEMAND] += runner.waiting_copies
+                self._counts[tag, PacketEvent.REPLICATED] += runner.waiting_copies
+                self._counts[tag, PacketEvent.OVER_DEMAND] += runner.waiting_copies
                 break
             port, frame, carried_bytes = runner.next_copy(packet.frame)
-            self._counts[tag, Event.REPLICATED] += 1
+            self._counts[tag, PacketEvent.REPLICATED] += 1
         if excess:
             self.excess_s += self._cpu_clock() - started_s
 
     def _leave_segment(
-        self, tag: int, rule: Rule, port: int | None, carried_bytes: int, packet: _Packet, *, came: bytes
+        self, tag: int, rule: Rule, port: int | None, carried_bytes: int, packet: _LoopPacket, *, came: bytes
     ) -> None:
-        self._counts[tag, Event.RAN] += 1
+        self._counts[tag, PacketEvent.RAN] += 1
         self._sample(tag, SAMPLE_DROP if port is None else port, packet.frame)
         if drop := drop_after_segment(port, packet.frame, rule.exits):
             self._counts[tag, drop] += 1
         elif carried_bytes > self._most_carried_bytes:
-            self._counts[tag, Event.OVER_BUDGET] += 1
+            self._counts[tag, PacketEvent.OVER_BUDGET] += 1
         elif port is not None:
             if port == rule.ordering.group:
                 packet = packet._replace(mark=self._renumberings[tag].give())
@@ -456,30 +465,30 @@ class PacketLoop:
 
     def _trace(self, tag: int, rule: Rule, outlet: int, outcome: int, came: bytes) -> None:
         body = TRACE_BODY.pack(outcome, fingerprint(came), rule.in_port)
-        self._append(tag, 0, Exit(outlet, tag), _Packet(body, 0))
+        self._append(tag, 0, GroupExit(outlet, tag), _LoopPacket(body, 0))
 
-    def _leave(self, tag: int, group: int, exit_: Exit | None, packet: _Packet) -> None:
+    def _leave(self, tag: int, group: int, exit_: GroupExit | None, packet: _LoopPacket) -> None:
         if exit_ is None:
-            self._counts[tag, Event.NO_PATH] += 1
+            self._counts[tag, PacketEvent.NO_PATH] += 1
         elif len(packet.frame) > exit_.most_bytes:
-            self._counts[tag, Event.TOO_BIG] += 1
+            self._counts[tag, PacketEvent.TOO_BIG] += 1
         else:
-            self._counts[tag, Event.DEPARTED + exit_.outlet] += 1
+            self._counts[tag, PacketEvent.DEPARTED + exit_.outlet] += 1
             self._append(tag, group, exit_, packet)
 
-    def _stray(self, datagram: _Packet) -> None:
+    def _stray(self, datagram: _LoopPacket) -> None:
         if self._stray_room_bytes > 0:
             self._stray_room_bytes -= len(datagram.frame) + STRAY_OVERHEAD_BYTES
-            self._append(0, 0, Exit(STRAYS_OUTLET, 0), datagram)
+            self._append(0, 0, GroupExit(STRAYS_OUTLET, 0), datagram)
         else:
-            self._counts[NO_TAG, Event.UNKNOWN_VNI] += 1
+            self._counts[NO_TAG, PacketEvent.UNKNOWN_VNI] += 1
 
     def _sample(self, tag: int, kind: int, frame: bytes) -> None:
         if tag in self._sampled:
             kept = b"" if kind == SAMPLE_DROP else frame[:LARGEST_PACKET_BYTES]
-            self._append(tag, 0, Exit(SAMPLES_OUTLET, kind), _Packet(kept, 0))
+            self._append(tag, 0, GroupExit(SAMPLES_OUTLET, kind), _LoopPacket(kept, 0))
 
-    def _append(self, tag: int, group: int, exit_: Exit, packet: _Packet) -> None:
+    def _append(self, tag: int, group: int, exit_: GroupExit, packet: _LoopPacket) -> None:
         if exit_.outlet not in self.outlets:
             self.outlets[exit_.outlet] = bytearray(), bytearray()
         records, origins = self.outlets[exit_.outlet]

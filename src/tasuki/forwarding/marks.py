@@ -11,7 +11,8 @@ or on the order in which packets arrive.
 
 **Why it costs no bytes.** A lane's numbers rise by a fixed step, so both ends of a link can count them, and a
 marker is sent only where the count would be wrong. A segment that drops or copies packets would make it wrong
-all the time. So it numbers its output anew, without changing the order of any two marks: see `Renumbering`.
+all the time. So it numbers its output anew, without changing the order of any two marks: see
+`MarkRenumbering`.
 """
 
 import struct
@@ -100,7 +101,7 @@ def copy_bits(copying_steps: int) -> int:
     return max(_ROOM_BITS // max(copying_steps, 1), 1)
 
 
-class Renumbering:
+class MarkRenumbering:
     """Gives one rule's output consecutive numbers, for as long as its input has them.
 
     Such a *streak* of input owns a range of numbers, which no other packet of its lane has, on any switch.

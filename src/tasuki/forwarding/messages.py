@@ -11,17 +11,17 @@ from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import Stamp, Standing, Vote
 
 
-class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class _LinkMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class Bind(_Message, frozen=True):
+class Bind(_LinkMessage, frozen=True):
     """The sender has installed this generation, and ties its edges to this session."""
 
     generation: int
 
 
-class Unbind(_Message, frozen=True):
+class Unbind(_LinkMessage, frozen=True):
     """The sender will never use this generation on this session.
 
     A sender that `has_restarted` has held no generation this recent since, and so cannot say that there are
@@ -32,20 +32,20 @@ class Unbind(_Message, frozen=True):
     has_restarted: bool = False
 
 
-class Recall(_Message, frozen=True):
+class Recall(_LinkMessage, frozen=True):
     """The sender lost this generation's edges with an earlier session, and asks for a `Rebind`."""
 
     generation: int
 
 
-class Invite(_Message, frozen=True):
+class Invite(_LinkMessage, frozen=True):
     """A `Recall` for an endpoint that was silent when the generation was laid, with its share of it."""
 
     generation: int
     routes: NodeRoutes
 
 
-class Rebind(_Message, frozen=True):
+class Rebind(_LinkMessage, frozen=True):
     """The sender still holds this generation, and ties its edges to this session.
 
     `net_sent` is the generation's packets that it has ever sent on this link, less those it has received.
@@ -57,19 +57,19 @@ class Rebind(_Message, frozen=True):
     leaves: Mapping[int, int] = {}
 
 
-class Suspend(_Message, frozen=True):
+class Suspend(_LinkMessage, frozen=True):
     """The sender takes this generation's edges down for a planned outage, and will recall the receiver."""
 
     generation: int
 
 
-class Suspended(_Message, frozen=True):
+class Suspended(_LinkMessage, frozen=True):
     """All that was ahead of a `Suspend` has arrived."""
 
     generation: int
 
 
-class Leave(_Message, frozen=True):
+class Leave(_LinkMessage, frozen=True):
     """Asks the sources of an entry of the *sender's* to use other hops. Serial 0 takes that back."""
 
     generation: int
@@ -77,7 +77,7 @@ class Leave(_Message, frozen=True):
     serial: int
 
 
-class Vacated(_Message, frozen=True):
+class Vacated(_LinkMessage, frozen=True):
     """No more packets follow from the sender to this entry, while its `Leave` of this serial stands."""
 
     generation: int
@@ -85,7 +85,7 @@ class Vacated(_Message, frozen=True):
     serial: int
 
 
-class Refuse(_Message, frozen=True):
+class Refuse(_LinkMessage, frozen=True):
     """Says that an entry of the *sender's* has no way on, or has one again.
 
     Packets in flight are still accepted.
@@ -103,14 +103,14 @@ class Refuse(_Message, frozen=True):
     is_for_a_receipt: bool = False
 
 
-class DeadEnd(_Message, frozen=True):
+class DeadEnd(_LinkMessage, frozen=True):
     """Some packets of this entry of the *sender's* will never get a hop. Their ingress is to wait."""
 
     generation: int
     entry: int
 
 
-class _OfALease(_Message, frozen=True):
+class _OfALease(_LinkMessage, frozen=True):
     """About the lane that is the `group` of the `Ingress` with this tag. `sent_s` is by its rack's clock.
 
     `weight` is the part of `WHOLE_PROBE` that has come this way. `way_back` has, for each switch that is yet
@@ -138,7 +138,7 @@ class LeaseReply(_OfALease, frozen=True):
     is_granted: bool
 
 
-class Commit(_Message, frozen=True):
+class Commit(_LinkMessage, frozen=True):
     """`invited` are the endpoints that the newest of these generations was committed without."""
 
     deployment: str
@@ -146,14 +146,14 @@ class Commit(_Message, frozen=True):
     invited: frozenset[str] = frozenset()
 
 
-class Close(_Message, frozen=True):
+class Close(_LinkMessage, frozen=True):
     """Nothing more follows on one edge."""
 
     generation: int
     entry: int
 
 
-class Flush(_Message, frozen=True):
+class Flush(_LinkMessage, frozen=True):
     """All that follows on one edge has entered at racks which lack the committed generation `missed`.
 
     On the way of resumed packets it may name their own generation. A failure then holds up all that follows.
@@ -165,7 +165,7 @@ class Flush(_Message, frozen=True):
     missed: int
 
 
-class Waited(_Message, frozen=True):
+class Waited(_LinkMessage, frozen=True):
     """The relocated packets that follow on one edge have already been buffered for so long."""
 
     generation: int
@@ -173,7 +173,7 @@ class Waited(_Message, frozen=True):
     age_s: float
 
 
-class Barrier(_Message, frozen=True):
+class Barrier(_LinkMessage, frozen=True):
     """Asks for a `BarrierReply` once all the packets ahead of it on one edge have reached their ports.
 
     One that `is_planned` is for a planned outage, and no node on its way gives it up.
@@ -185,12 +185,12 @@ class Barrier(_Message, frozen=True):
     is_planned: bool = False
 
 
-class BarrierReply(_Message, frozen=True):
+class BarrierReply(_LinkMessage, frozen=True):
     generation: int
     serial: int
 
 
-class Passed(_Message, frozen=True):
+class Passed(_LinkMessage, frozen=True):
     """Later packets have taken another way, and may pass those that are ahead of this on one edge.
 
     If it is `for_resumed` packets, it goes as far as their port, where they may be waiting for their turn.
@@ -201,7 +201,7 @@ class Passed(_Message, frozen=True):
     for_resumed: bool = False
 
 
-class Silence(_Message, frozen=True):
+class Silence(_LinkMessage, frozen=True):
     """A link of this stream, between the arbiter or the owner and the sender, is silent. Or none is now."""
 
     generation: int
@@ -218,7 +218,7 @@ class Ending(enum.IntEnum):
     OVER = 2
 
 
-class LastDelivery(_Message, frozen=True):
+class LastDelivery(_LinkMessage, frozen=True):
     """How far a rack has come in delivering a deployment's packets of this generation and all older ones."""
 
     deployment: str
@@ -227,21 +227,21 @@ class LastDelivery(_Message, frozen=True):
     ending: Ending
 
 
-class Confirm(_Message, frozen=True):
+class Confirm(_LinkMessage, frozen=True):
     """Every edge of this generation from the receiver to the sender has closed."""
 
     generation: int
 
 
-class Ping(_Message, frozen=True):
+class Ping(_LinkMessage, frozen=True):
     """The sender probes this link, and asks for a `Pong`."""
 
 
-class Pong(_Message, frozen=True):
+class Pong(_LinkMessage, frozen=True):
     """A `Ping` has come on this session."""
 
 
-class _OnAStream(_Message, frozen=True):
+class _OnAStream(_LinkMessage, frozen=True):
     """Like a packet, it names an entry by tag, so that a relay need only swap that.
 
     The tag is the receiver's. If the message `goes_back`, towards the `Export`, it is the sender's.
@@ -252,7 +252,7 @@ class _OnAStream(_Message, frozen=True):
     goes_back: bool
 
 
-class Update(msgspec.Struct, frozen=True, array_like=True):
+class CellsUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The cells of a register that have changed `since` a stamp, or with None all of them.
 
     `orders` are the orders that are in these cells, and `marks` the highest marks that the cells have
@@ -270,20 +270,20 @@ class Update(msgspec.Struct, frozen=True, array_like=True):
     is_fuzzy: bool = False
 
 
-class Writes(_OnAStream, frozen=True):
+class CellWrites(_OnAStream, frozen=True, tag="Writes"):
     """To be applied together."""
 
-    updates: tuple[Update, ...]
+    updates: tuple[CellsUpdate, ...]
 
 
-class Receipt(_OnAStream, frozen=True):
+class CellsReceipt(_OnAStream, frozen=True, tag="Receipt"):
     """Another member has cells of this stamp. `bytes_per_s` is the speed of the slowest link so far."""
 
     stamp: Stamp
     bytes_per_s: float = math.inf
 
 
-class Offer(msgspec.Struct, frozen=True, array_like=True):
+class StampOffer(msgspec.Struct, frozen=True, array_like=True):
     """The stamp of a node's copy, and where that node stands in each generation."""
 
     stamp: Stamp
@@ -326,7 +326,7 @@ class Status(_OnAStream, frozen=True):
     """
 
     sender: str
-    offers: Mapping[str, Offer]
+    offers: Mapping[str, StampOffer]
     fetches: int
     answered: int
     feeds: bool
@@ -355,18 +355,18 @@ class Broken(_OnAStream, frozen=True):
     is_past_the_arbiter: bool = False
 
 
-class Watch(_OnAStream, frozen=True):
+class WatchCover(_OnAStream, frozen=True, tag="Watch"):
     """A switch on this stream is to leave. Asks the end for its `Status` whenever `is_covered` changes."""
 
 
-class Goodbye(_Message, frozen=True):
+class Goodbye(_LinkMessage, frozen=True):
     """Nothing more follows on this session. A node that is about to end says so, and is answered alike.
 
     It is for the links, and no forwarding machine sees it.
     """
 
 
-StreamMessage = Writes | Receipt | Status | Grant | Broken | Watch
+StreamMessage = CellWrites | CellsReceipt | Status | Grant | Broken | WatchCover
 InBand = Close | Flush | Waited | Barrier | Passed | Silence | Vacated
 """These follow the packets on one edge."""
 AboutALink = Bind | Unbind | Recall | Invite | Rebind | Suspend | Suspended | Confirm

@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from tasuki.fabric import Demand, Layout, Port, StageUse
+from tasuki.fabric import Demand, Port, StageLayout, StageUse
 from tasuki.forwarding.cpu_port import UNREAD
-from tasuki.forwarding.entries import Entry, Forward, Register, Run
+from tasuki.forwarding.entries import Forward, Register, RouteEntry, Run
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import Holding, ReplicaSet
 
@@ -57,7 +57,7 @@ class LoadedSegment:
 
     id: str
     program: str
-    layout: Layout
+    layout: StageLayout
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,7 +111,7 @@ class NodeRoutes:
 
     deployment: str
     generation: int
-    entries: tuple[Entry, ...]
+    entries: tuple[RouteEntry, ...]
     first_tags: Mapping[str, int]
     bindings: Mapping[int, Binding]
     ports: tuple[Port, ...]

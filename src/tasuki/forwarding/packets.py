@@ -19,7 +19,7 @@ from typing import NamedTuple, Protocol
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.marks import NO_MARK, Lanes, Mark, Ordering
-from tasuki.p4 import PASS_PORT, Queue
+from tasuki.p4 import PASS_PORT, OutputQueue
 
 RECORD_HEADER = struct.Struct("<HH")
 LARGEST_PACKET_BYTES = 0xFFFF
@@ -85,7 +85,7 @@ PIECE_S = 0.001
 Records = bytes | bytearray | memoryview
 
 
-class Runner(Protocol):
+class SegmentRunner(Protocol):
     """A segment, with its entries and cells."""
 
     def meet(self, revision: int, stamps: bool, /) -> int | None:
@@ -113,11 +113,11 @@ class Runner(Protocol):
     @property
     def reads_queues(self) -> bool: ...
 
-    def set_queue(self, port: int, queue: Queue, /) -> None:
+    def set_queue(self, port: int, queue: OutputQueue, /) -> None:
         """Says what the next packets find ahead of them, if they leave by this port."""
 
 
-class Event(enum.IntEnum):
+class PacketEvent(enum.IntEnum):
     """What the loop counts. All but the first two and the last four are drops, reported in lower case.
 
     A packet that arrives over link n is counted as `ARRIVED + n`, and one that takes a group to outlet n as
@@ -150,34 +150,34 @@ FAULT_PORT = TAGS - 2
 """The port that the engine gives a packet which it could not run. No program can name it."""
 
 
-def drop_after_segment(port: int | None, frame: bytes, exits: Container[int]) -> Event | None:
+def drop_after_segment(port: int | None, frame: bytes, exits: Container[int]) -> PacketEvent | None:
     """Say why a segment's output is dropped, or None if it leaves by one of the `exits`."""
     if port is None:
-        return Event.PROGRAM
+        return PacketEvent.PROGRAM
     if port == FAULT_PORT:
-        return Event.ENGINE_FAULT
+        return PacketEvent.ENGINE_FAULT
     if port == PASS_PORT and not frame:
-        return Event.CLONE_LOST
+        return PacketEvent.CLONE_LOST
     if port not in exits:
-        return Event.TOO_MANY_PASSES if port == PASS_PORT else Event.NO_SUCH_PORT
+        return PacketEvent.TOO_MANY_PASSES if port == PASS_PORT else PacketEvent.NO_SUCH_PORT
     return None
 
 
-class Exit(NamedTuple):
+class GroupExit(NamedTuple):
     """Where a group leads at present, and where if that link dies. `most_bytes` leaves out the tag."""
 
     outlet: int
     tag: int
     most_bytes: int = LARGEST_PACKET_BYTES
-    backup: "Exit | None" = None
+    backup: "GroupExit | None" = None
 
-    def with_backups(self) -> Iterator["Exit"]:
+    def with_backups(self) -> Iterator["GroupExit"]:
         yield self
         if self.backup:
             yield from self.backup.with_backups()
 
 
-class Allowance:
+class CopyAllowance:
     """The packets that a segment may make, dropped or not, before further copies count as excess.
 
     It is a rate, and not a number for each packet, so that copies of copies do not multiply it. But a node
@@ -217,16 +217,16 @@ class Rule:
     """
 
     sources: frozenset[int]
-    exits: Mapping[int, Exit | None]
-    runner: Runner | None = None
+    exits: Mapping[int, GroupExit | None]
+    runner: SegmentRunner | None = None
     in_port: int = 0
-    allowance: Allowance | None = None
+    allowance: CopyAllowance | None = None
     may_defer: bool = False
     sheds_excess: bool = False
     large_bytes: int = LARGEST_PACKET_BYTES
     ordering: Ordering = field(default_factory=Ordering)
     holder: int = NO_TAG
-    ways_out: tuple[Exit, ...] | None = None
+    ways_out: tuple[GroupExit, ...] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -243,7 +243,7 @@ class IngressRule:
 
     tag: int
     bounds: tuple[int, ...]
-    exits: Mapping[int, Exit | None]
+    exits: Mapping[int, GroupExit | None]
     most_bytes: int
     too_big: int
     growth_bytes: int = 0
@@ -280,7 +280,7 @@ class Loop(Protocol):
     def has_deferred(self) -> bool: ...
     def divide(self, records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]: ...
     def readdress(
-        self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
+        self, records: bytes, origins: bytes, tag: int, group: int, exit_: GroupExit, /
     ) -> tuple[bytes, bytes]: ...
     def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]: ...
     def sort_by_marks(self, records: bytes, origins: bytes, /) -> tuple[bytes, bytes]: ...

@@ -25,7 +25,7 @@ Presets = Mapping[int, bytes]
 """A register's presets that are not 0, by index. Values are little-endian, since they may be very wide."""
 
 
-class Shape(msgspec.Struct, frozen=True, array_like=True):
+class DeclaredShape(msgspec.Struct, frozen=True, array_like=True):
     """What a program declares of a register."""
 
     width_bits: int
@@ -38,7 +38,7 @@ class Shape(msgspec.Struct, frozen=True, array_like=True):
         return cell_words(self.width_bits) * WORD_BYTES
 
 
-class Span(NamedTuple):
+class CellSpan(NamedTuple):
     """Some cells from `start` on, with a mark and a value for each.
 
     A mark is a byte, which is 0 if the cell was never written. A value is whole words, little-endian.
@@ -48,7 +48,7 @@ class Span(NamedTuple):
     start: int
     marks: bytes
     values: bytes
-    shape: Shape
+    shape: DeclaredShape
     presets: Presets
 
     @property
@@ -68,26 +68,26 @@ class Span(NamedTuple):
                 cells[index] = value
         return cells
 
-    def cast(self, shape: Shape) -> "Span":
+    def cast(self, shape: DeclaredShape) -> "CellSpan":
         """Return the cells that a register of another shape has room for, with their values cast."""
         count = max(0, min(len(self.marks), shape.size - self.start))
         values = _cast_values(self.values[: count * self.shape.stride], self.shape, shape)
         presets = cast_presets(self.presets, self.shape, shape)
-        return Span(self.start, self.marks[:count], values, shape, presets)
+        return CellSpan(self.start, self.marks[:count], values, shape, presets)
 
-    def part(self, indexes: range) -> "Span":
+    def part(self, indexes: range) -> "CellSpan":
         first, stop, stride = indexes.start - self.start, indexes.stop - self.start, self.shape.stride
         marks, values = self.marks[first:stop], self.values[first * stride : stop * stride]
         return self._replace(start=indexes.start, marks=marks, values=values)
 
-    def with_presets(self, presets: Presets) -> "Span":
+    def with_presets(self, presets: Presets) -> "CellSpan":
         """Set each of its cells whose preset differs from the one that it has had."""
         marks, values, stride = bytearray(self.marks), bytearray(self.values), self.shape.stride
         for index, value in changed_presets(self.presets, presets).items():
             if 0 <= (at := index - self.start) < len(marks):
                 marks[at : at + 1] = WRITTEN
                 values[at * stride : (at + 1) * stride] = value.ljust(stride, b"\0")
-        return Span(self.start, bytes(marks), bytes(values), self.shape, presets)
+        return CellSpan(self.start, bytes(marks), bytes(values), self.shape, presets)
 
     def packed(self, booted_us: int | None = None) -> "Page":
         own = self.presets and {index: self.presets[index] for index in self.indexes if index in self.presets}
@@ -96,7 +96,7 @@ class Span(NamedTuple):
 
 
 class Page(msgspec.Struct, frozen=True, array_like=True):
-    """A compressed `Span` of `count` cells, with only the presets of those cells.
+    """A compressed `CellSpan` of `count` cells, with only the presets of those cells.
 
     A meter's cells hold times, which count from the time of day `booted_us`.
     """
@@ -105,7 +105,7 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     count: int
     packed: bytes
     booted_us: int | None = None
-    shape: Shape = Shape(0, 0)
+    shape: DeclaredShape = DeclaredShape(0, 0)
     presets: bytes = b""
 
     @property
@@ -118,12 +118,12 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
         start, shape = first_cell + self.start, msgspec.structs.replace(self.shape, size=size)
         return msgspec.structs.replace(self, start=start, shape=shape, presets=pack_presets(presets))
 
-    def unpacked(self) -> Span:
+    def unpacked(self) -> CellSpan:
         content = zlib.decompress(self.packed)
         marks, values = content[: self.count], content[self.count :]
-        return Span(self.start, marks, values, self.shape, unpack_presets(self.presets))
+        return CellSpan(self.start, marks, values, self.shape, unpack_presets(self.presets))
 
-    def nonzero(self, shape: Shape | None = None) -> dict[int, int]:
+    def nonzero(self, shape: DeclaredShape | None = None) -> dict[int, int]:
         """Return the cells that are not 0, as they are or cast to another `shape`."""
         return self.unpacked().cast(shape or self.shape).nonzero()
 
@@ -131,19 +131,19 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
 class RegisterCopy(NamedTuple):
     """A register's pages, all in one shape, and the cells that presets set on top of them."""
 
-    shape: Shape
+    shape: DeclaredShape
     pages: list[Page]
     presets: Presets
 
     @classmethod
-    def taken_up(cls, pages: list[Page], shape: Shape, presets: Presets) -> "RegisterCopy":
+    def taken_up(cls, pages: list[Page], shape: DeclaredShape, presets: Presets) -> "RegisterCopy":
         """Return what a version with this shape and these presets makes of a register."""
         converted = list(converted_pages(pages, shape, presets))
         in_pages = {index for page in converted for index in unpack_presets(page.presets)}
         return cls(shape, converted, {i: value for i, value in presets.items() if i not in in_pages})
 
 
-def converted_pages(pages: Iterable[Page], shape: Shape, presets: Presets) -> Iterator[Page]:
+def converted_pages(pages: Iterable[Page], shape: DeclaredShape, presets: Presets) -> Iterator[Page]:
     """Cast pages to a version's shape, and set those of their cells whose presets the version changes."""
     step = cells_in_a_page(shape.width_bits)
     for page in pages:
@@ -164,7 +164,7 @@ def cells_in_a_page(width_bits: int) -> int:
     return max(1, _PAGE_WORDS // cell_words(width_bits))
 
 
-def _cast_values(values: bytes, old: Shape, new: Shape) -> bytes:
+def _cast_values(values: bytes, old: DeclaredShape, new: DeclaredShape) -> bytes:
     """Cast as P4 does: drop the high bits, or extend with zeros or with the sign.
 
     It works on the first byte of every cell, then on the second, and so on. No loop goes through the cells.
@@ -194,13 +194,13 @@ def presets_of(cells: Mapping[int, int]) -> Presets:
     return {index: value.to_bytes(-(-value.bit_length() // 8), "little") for index, value in cells.items()}
 
 
-def cast_number(bits: int, old: Shape, new: Shape) -> int:
+def cast_number(bits: int, old: DeclaredShape, new: DeclaredShape) -> int:
     """Cast one cell, whose `bits` are given and returned as an unsigned number."""
     is_negative = old.is_signed and bits >> old.width_bits - 1
     return (bits - (1 << old.width_bits) if is_negative else bits) % (1 << new.width_bits)
 
 
-def cast_presets(presets: Presets, old: Shape, new: Shape) -> Presets:
+def cast_presets(presets: Presets, old: DeclaredShape, new: DeclaredShape) -> Presets:
     if old.width_bits == new.width_bits and old.size <= new.size:
         return presets
 

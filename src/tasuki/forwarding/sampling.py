@@ -10,7 +10,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from tasuki.forwarding.entries import Entry, Run
+from tasuki.forwarding.entries import RouteEntry, Run
 from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP, drop_after_segment
 
 FIRST_SEGMENT_BYTES = 1 << 20
@@ -56,7 +56,7 @@ class Sampler:
     def is_full(self) -> bool:
         return self._room_bytes <= 0
 
-    def note(self, generation: int, entry: Entry, kind: int, frame: bytes) -> None:
+    def note(self, generation: int, entry: RouteEntry, kind: int, frame: bytes) -> None:
         """Take one record of the loop's samples. `kind` is an output port, or says that there is none."""
         action = entry.action
         if not isinstance(action, Run):

@@ -9,7 +9,7 @@ import msgspec
 from tasuki import frames
 from tasuki.errors import InputError
 from tasuki.p4 import DROP_PORT
-from tasuki.p4.faults import Place, Value, shown, unknown
+from tasuki.p4.faults import ErrorContext, Value, shown, unknown
 
 MOST_TESTS = 10_000
 _COUNTER_BYTES = 4
@@ -50,7 +50,7 @@ class _Test(msgspec.Struct):
     fields: dict[str, Value] | None = None
 
 
-class _File(msgspec.Struct):
+class _PacketsFile(msgspec.Struct):
     packets: Annotated[list[Any], msgspec.Meta(max_length=MOST_TESTS)]
     counter_at: Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)] | None = None
     counter_is_shared: bool = False
@@ -59,10 +59,12 @@ class _File(msgspec.Struct):
 
 def read_tests(written: object, source: str = "tests") -> list[PacketTest]:
     """Read a parsed list of tests, or an object that has one under `packets`. Errors name the `source`."""
-    with Place(source):
+    with ErrorContext(source):
         if not isinstance(written, list | dict):
             raise InputError("give a list of tests, or an object that has one under `packets`")
-        file: _File = _convert({"packets": written} if isinstance(written, list) else written, _File)
+        file: _PacketsFile = _convert(
+            {"packets": written} if isinstance(written, list) else written, _PacketsFile
+        )
         unchecked_bytes = range(0)
         if file.counter_is_shared and file.counter_at is not None:
             unchecked_bytes = range(file.counter_at, file.counter_at + _COUNTER_BYTES)
@@ -70,7 +72,7 @@ def read_tests(written: object, source: str = "tests") -> list[PacketTest]:
         for number, keys in enumerate(file.packets, 1):
             name = keys.get("name") if isinstance(keys, dict) else None
             label = f"test {number}" if name is None else f"test {number}, {shown(str(name))}"
-            with Place(label):
+            with ErrorContext(label):
                 tests.append(_read_test(_convert(keys, _Test), label, unchecked_bytes))
         return tests
 

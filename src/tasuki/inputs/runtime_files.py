@@ -14,8 +14,8 @@ import msgspec
 
 from tasuki import p4
 from tasuki.errors import InputError
-from tasuki.p4.faults import Place, shown
-from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica
+from tasuki.p4.faults import ErrorContext, shown
+from tasuki.p4.replication.groups import CloneSession, GroupReplica, MulticastGroup
 
 _NOTE_PREFIXES = ("_", "#", "//")
 _LIKENESS_OF_A_MISSPELLING = 0.8
@@ -43,7 +43,7 @@ def plain_entries(entries: Mapping[str, Any]) -> Mapping[str, Any]:
     """A value of the wrong type is left as it is, for `p4.load_entries` to report with its place."""
     if is_plain(entries):
         return entries
-    with Place("entries"):
+    with ErrorContext("entries"):
         file: dict[str, Any] = _known_keys(_without_heading(entries), p4.EntriesFile)
         _replace_items(file, "table_entries", plain_row)
         _replace_items(file, "multicast_group_entries", functools.partial(_plain_copies, MulticastGroup))
@@ -62,7 +62,7 @@ def _replace_items(keys: dict[str, Any], key: str, plain: Callable[[Mapping[str,
     if isinstance(items := keys.get(key), list):
         keys[key] = []
         for number, item in enumerate(items):
-            with Place(f"{key}[{number}]"):
+            with ErrorContext(f"{key}[{number}]"):
                 keys[key].append(plain(item) if isinstance(item, dict) else item)
 
 
@@ -89,7 +89,7 @@ def _lone(value: object) -> object:
 
 def _plain_copies(shape: type[msgspec.Struct], written: Mapping[str, Any]) -> dict[str, Any]:
     keys = _known_keys(written, shape)
-    _replace_items(keys, "replicas", lambda replica: _known_keys(replica, Replica))
+    _replace_items(keys, "replicas", lambda replica: _known_keys(replica, GroupReplica))
     return keys
 
 

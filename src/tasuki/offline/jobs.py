@@ -11,7 +11,7 @@ from tasuki import stock
 from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.inputs import read_entries, read_program, read_tests
-from tasuki.offline.workload import Deployment, naming
+from tasuki.offline.workload import WorkloadDeployment, naming
 from tasuki.p4 import Entries, Omission, Program, find_omissions, load_entries, load_program, load_segment
 from tasuki.p4.faults import Document
 from tasuki.place import Chain
@@ -23,7 +23,7 @@ Cost = tuple[int, int]
 
 
 @dataclass(frozen=True, slots=True)
-class Compiled:
+class CompiledSplit:
     """A split, each segment's entries file, and the split as placement sees it."""
 
     split: Split
@@ -40,13 +40,13 @@ def _cost(found: Split) -> Cost:
 
 
 @dataclass(frozen=True, slots=True)
-class Job:
+class SplitJob:
     """A search of `slice_s` for a split. It goes on from `previous` if given, and stops at `deadline_s`.
 
     A split that does not beat `to_beat` is not sent back, since the one process that places must read it.
     """
 
-    deployment: Deployment
+    deployment: WorkloadDeployment
     limits: Limits
     solver: Solver
     previous: Split | None
@@ -57,15 +57,15 @@ class Job:
 
 
 @dataclass(frozen=True, slots=True)
-class Done:
+class FinishedJob:
     """A finished job. Its result is None where it found nothing that beats `to_beat`."""
 
-    job: Job
-    result: Compiled | Refusal | None
+    job: SplitJob
+    result: CompiledSplit | Refusal | None
     took_s: float
 
 
-def run_job(job: Job) -> Done:
+def run_job(job: SplitJob) -> FinishedJob:
     """Runs a job. A bad input is raised, and any other failure becomes a refusal of this one program."""
     started_s = time.monotonic()
     try:
@@ -77,10 +77,10 @@ def run_job(job: Job) -> Done:
         raise
     except Exception as error:  # A bug that one program triggers must not cost the other programs their plan.
         result = Refusal((Reason("internal_error", f"The splitter failed with {error!r}."),))
-    return Done(job, result, time.monotonic() - started_s)
+    return FinishedJob(job, result, time.monotonic() - started_s)
 
 
-def _compile(job: Job) -> Compiled | Refusal | None:
+def _compile(job: SplitJob) -> CompiledSplit | Refusal | None:
     name, service = job.deployment.name, job.deployment.service
 
     def split_program(program: Program) -> Split | Refusal:
@@ -109,14 +109,14 @@ def _compile(job: Job) -> Compiled | Refusal | None:
     warned = with_omissions(found, _omissions(job.deployment.program, job.deployment.entries))
     if isinstance(warned, Refusal):
         return warned
-    return Compiled(
+    return CompiledSplit(
         warned,
         segment_entries(program, warned, entries),
         Chain.of(job.deployment.name, job.deployment.service, warned),
     )
 
 
-def _run_tests(deployment: Deployment) -> Refusal | None:
+def _run_tests(deployment: WorkloadDeployment) -> Refusal | None:
     if deployment.tests is None:
         return None
     text, _ = _read(deployment.program, deployment.entries)

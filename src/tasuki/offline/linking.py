@@ -8,13 +8,13 @@ from google.protobuf import text_format
 
 from tasuki import p4, stock
 from tasuki.errors import UnsupportedError
-from tasuki.offline.plan import Plan
+from tasuki.offline.plan import WorkloadPlan
 
 LINKED_FOLDER = "_linked"
 """No deployment's name begins with an underscore."""
 
 
-def write_linked(plan: Plan, switches: Iterable[str], folder: Path) -> dict[str, str]:
+def write_linked(plan: WorkloadPlan, switches: Iterable[str], folder: Path) -> dict[str, str]:
     """Write a program and a P4Info for each switch, and last `linked.json`, which gives the segments' slots.
 
     A deployment that cannot be linked is left out of every switch. Returns the reasons, by deployment.

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from tasuki.fabric import Refusal
-from tasuki.offline.jobs import Compiled
+from tasuki.offline.jobs import CompiledSplit
 from tasuki.place import Chain, Placement
 
 
@@ -19,7 +19,7 @@ class PlannedDeployment:
 
     chain: Chain
     placement: Placement
-    compiled: Compiled
+    compiled: CompiledSplit
 
     def pps_and_hops(self) -> list[tuple[float, int]]:
         """Lists the packets a second that take each route, and its length."""
@@ -30,7 +30,7 @@ class PlannedDeployment:
 
 
 @dataclass(frozen=True, slots=True)
-class Plan:
+class WorkloadPlan:
     """The deployments that were placed, and the refusals of the rest by name."""
 
     deployments: tuple[PlannedDeployment, ...]
@@ -46,7 +46,7 @@ class Plan:
         return sum(pps * hops for pps, hops in routes) / (sum(pps for pps, _ in routes) or 1)
 
 
-def write_plan(plan: Plan, folder: Path) -> Path:
+def write_plan(plan: WorkloadPlan, folder: Path) -> Path:
     """Writes each segment's program and entries, and last the `plan.json` that names them."""
     folder.mkdir(parents=True, exist_ok=True)
     document = {

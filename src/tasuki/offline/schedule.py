@@ -20,11 +20,11 @@ from pathlib import Path
 from statistics import fmean
 
 from tasuki.fabric import Refusal
-from tasuki.offline.jobs import Compiled, Job, run_job
-from tasuki.offline.plan import Plan, PlannedDeployment
-from tasuki.offline.tenant import Tenant
-from tasuki.offline.workers import Workers
-from tasuki.offline.workload import Deployment, Workload
+from tasuki.offline.jobs import CompiledSplit, SplitJob, run_job
+from tasuki.offline.plan import PlannedDeployment, WorkloadPlan
+from tasuki.offline.tenant import OfflineTenant
+from tasuki.offline.workers import ForkedWorkers
+from tasuki.offline.workload import Workload, WorkloadDeployment
 from tasuki.place import (
     Bookings,
     Chain,
@@ -72,13 +72,13 @@ def place_workload(
     solver: Solver = "default",
     cores: int | None = None,
     seed: int = 0,
-) -> Plan:
+) -> WorkloadPlan:
     """Splits and places every deployment.
 
     It exceeds the time limit only for deployments that still lack a place.
     """
     deadline_s = time.monotonic() + time_limit_s
-    with Workers(cores or available_cores()) as workers:
+    with ForkedWorkers(cores or available_cores()) as workers:
         return _Schedule(workload, workers, solver, seed, deadline_s).run()
 
 
@@ -86,7 +86,7 @@ class _Schedule:
     def __init__(
         self,
         workload: Workload,
-        workers: Workers,
+        workers: ForkedWorkers,
         solver: Solver,
         seed: int,
         deadline_s: float,
@@ -101,7 +101,7 @@ class _Schedule:
         self._placing_s: deque[float] = deque(maxlen=8)
         self._backlog_s = 0.0
         self._tenants = {
-            d.name: Tenant(d, first_limits(self._network, d.service)) for d in workload.deployments
+            d.name: OfflineTenant(d, first_limits(self._network, d.service)) for d in workload.deployments
         }
         self._slice_s = min(_LONGEST_SLICE_S, max(_SHORTEST_SLICE_S, self._left_s() / _SLICES))
         self._only_slices_s = _shares(workload.deployments, _ONLY_PASS * self._left_s(), workers.cores)
@@ -109,7 +109,7 @@ class _Schedule:
     def _left_s(self) -> float:
         return self._deadline_s - time.monotonic()
 
-    def run(self) -> Plan:
+    def run(self) -> WorkloadPlan:
         while self._left_s() > 0 or self._unsettled() or self._awaiting_last_chance():
             self._dispatch()
             has_placed = self._place_first() or self._give_last_chance() or self._place_again()
@@ -119,10 +119,10 @@ class _Schedule:
                 self._tenants[done.job.deployment.name].learn(done)
         return self._plan()
 
-    def _unsettled(self) -> list[Tenant]:
+    def _unsettled(self) -> list[OfflineTenant]:
         return [tenant for tenant in self._tenants.values() if not tenant.is_settled]
 
-    def _awaiting_last_chance(self) -> list[Tenant]:
+    def _awaiting_last_chance(self) -> list[OfflineTenant]:
         """Lists the deployments that have a split, and are refused for no proven reason."""
         waiting = []
         for name, tenant in self._tenants.items():
@@ -141,25 +141,25 @@ class _Schedule:
         for _ in range(self._workers.idle):
             if first := next((tenant for tenant in tenants if not tenant.jobs), None):
                 self._submit(first, self._first_slice_s(first))
-            elif worst := max(filter(self._wants_a_slice, tenants), key=Tenant.urgency, default=None):
+            elif worst := max(filter(self._wants_a_slice, tenants), key=OfflineTenant.urgency, default=None):
                 self._submit(worst, self._slice_s)
 
-    def _first_slice_s(self, tenant: Tenant) -> float:
+    def _first_slice_s(self, tenant: OfflineTenant) -> float:
         """The default solver gives its quickest answer, and so shows where more time is best spent."""
         return 0.0 if self._solver == "default" else self._only_slices_s[tenant.deployment.name]
 
-    def _wants_a_slice(self, tenant: Tenant) -> bool:
+    def _wants_a_slice(self, tenant: OfflineTenant) -> bool:
         in_time = tenant.best is None or self._left_s() > 2 * _LAST_PLACING_S + self._backlog_s
         return self._solver == "default" and in_time and tenant.urgency() > 0
 
-    def _submit(self, tenant: Tenant, slice_s: float) -> None:
+    def _submit(self, tenant: OfflineTenant, slice_s: float) -> None:
         best, limits = tenant.best, tenant.limits
         # Every other slice starts afresh, in case the best split is in a poor neighbourhood.
         previous = best.split if best and tenant.jobs % 2 else None
         # Once all have a place, the large switches that are left over may as well save bytes.
         if tenant.jobs % _ROOMIER_EVERY == 2 and all(other.placed for other in self._tenants.values()):
             limits = [limits, *roomier_limits(self._network, tenant.deployment.service)][-1]
-        job = Job(
+        job = SplitJob(
             tenant.deployment,
             limits,
             self._solver,
@@ -173,9 +173,9 @@ class _Schedule:
         tenant.jobs += 1
         tenant.running += 1
 
-    def _split_now(self, jobs: Sequence[Job]) -> dict[str, list[Compiled]]:
+    def _split_now(self, jobs: Sequence[SplitJob]) -> dict[str, list[CompiledSplit]]:
         """Runs these jobs ahead of any other, waits for them, and returns their splits by deployment."""
-        splits: dict[str, list[Compiled]] = defaultdict(list)
+        splits: dict[str, list[CompiledSplit]] = defaultdict(list)
         unsent, unfinished = list(jobs), len(jobs)
         while unfinished:
             while unsent and self._workers.idle:
@@ -186,7 +186,7 @@ class _Schedule:
                     self._tenants[name].learn(done)
                     continue
                 unfinished -= 1
-                if isinstance(done.result, Compiled):
+                if isinstance(done.result, CompiledSplit):
                     splits[name].append(done.result)
         return splits
 
@@ -212,13 +212,17 @@ class _Schedule:
                 return True
         return False
 
-    def _places_by_moving_others(self, tenant: Tenant, compiled: Compiled, refusal: Refusal) -> bool:
+    def _places_by_moving_others(
+        self, tenant: OfflineTenant, compiled: CompiledSplit, refusal: Refusal
+    ) -> bool:
         if refusal.is_final:
             return False
         most_ms = _SEARCHES_BEFORE_ANOTHER_SPLIT * thorough_ms(self._network)
         return isinstance(self._make_room(tenant, compiled, {}, most_ms), RoomMade)
 
-    def _try_other_limits(self, tenant: Tenant, refusal: Refusal, compiled: Compiled | None) -> None:
+    def _try_other_limits(
+        self, tenant: OfflineTenant, refusal: Refusal, compiled: CompiledSplit | None
+    ) -> None:
         tenant.note_refusal(refusal, compiled)
         service, occupancy = tenant.deployment.service, self._bookings.occupancy()
         tenant.turn_to(next_limits(self._network, service, occupancy, tenant.attempts))
@@ -238,22 +242,24 @@ class _Schedule:
                 break
         return True
 
-    def _jobs_to_give_way(self, failure: NoRoom) -> list[Job]:
+    def _jobs_to_give_way(self, failure: NoRoom) -> list[SplitJob]:
         jobs = []
         for name, occupancy in islice(failure.immovable.items(), _MOST_ASKED_TO_GIVE_WAY):
             chain, _ = self._bookings.placed[name]
             for limits in islice(limits_for_giving_way(self._network, chain, occupancy), _SPLITS_TO_GIVE_WAY):
                 deployment = self._tenants[name].deployment
                 jobs.append(
-                    Job(deployment, limits, self._solver, None, None, self._seed, _SHORTEST_SLICE_S, math.inf)
+                    SplitJob(
+                        deployment, limits, self._solver, None, None, self._seed, _SHORTEST_SLICE_S, math.inf
+                    )
                 )
         return jobs
 
     def _make_room(
         self,
-        tenant: Tenant,
-        compiled: Compiled,
-        other_splits: Mapping[str, Sequence[Compiled]],
+        tenant: OfflineTenant,
+        compiled: CompiledSplit,
+        other_splits: Mapping[str, Sequence[CompiledSplit]],
         most_ms: float = math.inf,
     ) -> RoomMade | NoRoom:
         """Places a split by moving other deployments, which may change to one of their `other_splits`."""
@@ -288,7 +294,7 @@ class _Schedule:
             self._place_or_carve(*gains[max(gains)])
         return bool(gains)
 
-    def _place_or_carve(self, tenant: Tenant, compiled: Compiled) -> Refusal | None:
+    def _place_or_carve(self, tenant: OfflineTenant, compiled: CompiledSplit) -> Refusal | None:
         """Places a split, or else its pieces. They are carved in this process, so the room stays as it is."""
         refusal = latest = self._place(tenant, compiled)
         for _ in range(_MOST_CARVINGS if self._solver == "default" else 0):
@@ -297,7 +303,7 @@ class _Schedule:
             compiled, latest = carved, self._place(tenant, carved)
         return latest and refusal
 
-    def _carve(self, tenant: Tenant, compiled: Compiled) -> Compiled | None:
+    def _carve(self, tenant: OfflineTenant, compiled: CompiledSplit) -> CompiledSplit | None:
         earlier = self._bookings.release(compiled.chain.name)
         site = Site(self._network, compiled.chain, self._bookings.occupancy())
         if earlier:
@@ -310,7 +316,7 @@ class _Schedule:
             replace(tenant.limits, carving=carving),
             tenant.placed.cost if tenant.placed else None,
         )
-        job = Job(
+        job = SplitJob(
             tenant.deployment,
             limits,
             self._solver,
@@ -321,9 +327,9 @@ class _Schedule:
             self._deadline_s,
         )
         found = run_job(job).result
-        return found if isinstance(found, Compiled) else None
+        return found if isinstance(found, CompiledSplit) else None
 
-    def _place(self, tenant: Tenant, compiled: Compiled) -> Refusal | None:
+    def _place(self, tenant: OfflineTenant, compiled: CompiledSplit) -> Refusal | None:
         """Places a split in the room that is free. If it cannot, the deployment keeps what it had."""
         chain, tenant.candidate = compiled.chain, None
         earlier = self._bookings.release(chain.name)
@@ -347,7 +353,7 @@ class _Schedule:
         switches = self._network.census.switches
         return idle_share_is_low(switches - hosts_wanted(chains, len(self._tenants)), switches)
 
-    def _plan(self) -> Plan:
+    def _plan(self) -> WorkloadPlan:
         placed, refused = [], {}
         for name, tenant in self._tenants.items():
             if tenant.placed:
@@ -355,10 +361,10 @@ class _Schedule:
                 placed.append(PlannedDeployment(chain, placement, tenant.placed))
             else:
                 refused[name] = tenant.refusal(self._network)
-        return Plan(tuple(placed), refused)
+        return WorkloadPlan(tuple(placed), refused)
 
 
-def _shares(deployments: Sequence[Deployment], time_s: float, cores: int) -> dict[str, float]:
+def _shares(deployments: Sequence[WorkloadDeployment], time_s: float, cores: int) -> dict[str, float]:
     """Divides the cores' time by the size of the programs. The last to start must end in time too."""
     sizes = {}
     for deployment in deployments:

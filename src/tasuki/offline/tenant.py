@@ -4,8 +4,8 @@ import math
 from dataclasses import dataclass, field
 
 from tasuki.fabric import Refusal
-from tasuki.offline.jobs import Compiled, Done
-from tasuki.offline.workload import Deployment
+from tasuki.offline.jobs import CompiledSplit, FinishedJob
+from tasuki.offline.workload import WorkloadDeployment
 from tasuki.place import Attempt, Network, refusal_of
 from tasuki.split import Limits
 
@@ -19,7 +19,7 @@ _MOST_ATTEMPTS = 10
 
 
 @dataclass(slots=True)
-class Tenant:
+class OfflineTenant:
     """`placed` is the split in the plan, and `candidate` a better one that awaits placing.
 
     `unsplit` is the splitter's latest refusal under the present limits, while it has found no split.
@@ -27,13 +27,13 @@ class Tenant:
     of search under the present limits, of which the last `fruitless` gained nothing.
     """
 
-    deployment: Deployment
+    deployment: WorkloadDeployment
     limits: Limits
-    placed: Compiled | None = None
-    candidate: Compiled | None = None
+    placed: CompiledSplit | None = None
+    candidate: CompiledSplit | None = None
     unsplit: Refusal | None = None
     attempts: list[Attempt] = field(default_factory=list)
-    unplaced: list[Compiled] = field(default_factory=list)
+    unplaced: list[CompiledSplit] = field(default_factory=list)
     is_refused: bool = False
     jobs: int = 0
     running: int = 0
@@ -41,7 +41,7 @@ class Tenant:
     spent_s: float = 0.0
 
     @property
-    def best(self) -> Compiled | None:
+    def best(self) -> CompiledSplit | None:
         return self.candidate or self.placed
 
     @property
@@ -53,7 +53,7 @@ class Tenant:
     def awaits_first_split(self) -> bool:
         return not (self.best or self.unsplit or self.attempts)
 
-    def learn(self, done: Done) -> None:
+    def learn(self, done: FinishedJob) -> None:
         """Takes the result of a slice. Once it has a place, any better split is worth trying."""
         self.running -= 1
         self.spent_s += done.took_s
@@ -78,7 +78,7 @@ class Tenant:
             return 0.0
         return carried_bytes / ((1 + self.running) * (1 + self.fruitless) * math.sqrt(1 + self.spent_s))
 
-    def note_refusal(self, refusal: Refusal, compiled: Compiled | None) -> None:
+    def note_refusal(self, refusal: Refusal, compiled: CompiledSplit | None) -> None:
         """Records that the present limits gave no split, or one that could not be placed."""
         self.attempts.append(
             Attempt(self.limits, refusal, len(compiled.split.segments) if compiled else None)

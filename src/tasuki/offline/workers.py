@@ -15,22 +15,22 @@ from multiprocessing.process import BaseProcess
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Reason, Refusal
-from tasuki.offline.jobs import Done, Job, run_job
+from tasuki.offline.jobs import FinishedJob, SplitJob, run_job
 
 _DIED = Refusal(
     (Reason("internal_error", "The process that was splitting died, perhaps for lack of memory."),)
 )
 
 
-class Workers:
+class ForkedWorkers:
     """Runs jobs in processes that are forked as they are needed, and so start with everything imported."""
 
     def __init__(self, cores: int) -> None:
         self.cores = cores
         self._processes: dict[Connection, BaseProcess] = {}
-        self._jobs: dict[Connection, Job] = {}
+        self._jobs: dict[Connection, SplitJob] = {}
 
-    def __enter__(self) -> "Workers":
+    def __enter__(self) -> "ForkedWorkers":
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -43,13 +43,13 @@ class Workers:
     def idle(self) -> int:
         return self.cores - len(self._jobs)
 
-    def submit(self, job: Job) -> None:
+    def submit(self, job: SplitJob) -> None:
         pipe = next((pipe for pipe in self._processes if pipe not in self._jobs), None) or self._start()
         self._jobs[pipe] = job
         with suppress(ConnectionError):  # Collecting finds that it has died.
             pipe.send(job)
 
-    def collect(self, timeout_s: float) -> Iterator[Done]:
+    def collect(self, timeout_s: float) -> Iterator[FinishedJob]:
         """Yields the jobs that have finished. It waits only for the first."""
         ready = wait(self._jobs, timeout_s)
         for pipe in [pipe for pipe in self._jobs if pipe in ready]:
@@ -61,7 +61,7 @@ class Workers:
                 outcome = _DIED, 0.0
             if isinstance(outcome, TasukiError):
                 raise outcome
-            yield Done(job, *outcome)
+            yield FinishedJob(job, *outcome)
 
     def _start(self) -> Connection:
         context = multiprocessing.get_context("fork")

@@ -17,7 +17,7 @@ _SUFFIXES = (".json", ".yaml", ".yml")
 
 
 @dataclass(frozen=True, slots=True)
-class Deployment:
+class WorkloadDeployment:
     """`program` and `entries` are files, or the JSON that the deployment's own `file` has inline."""
 
     name: str
@@ -31,7 +31,7 @@ class Deployment:
 @dataclass(frozen=True, slots=True)
 class Workload:
     fabric: Fabric
-    deployments: tuple[Deployment, ...]
+    deployments: tuple[WorkloadDeployment, ...]
 
     def without(self, down: frozenset[str]) -> "Workload":
         """Returns the workload as if these switches had never been there.
@@ -73,7 +73,7 @@ def read_workload(folder: Path) -> Workload:
         raise InputError(f"{folder} is not a workload: it needs a fabric.json and a folder deployments/.")
     with naming(fabrics[0]):
         fabric = load_fabric(fabrics[0].read_bytes())
-    deployments: list[Deployment] = []
+    deployments: list[WorkloadDeployment] = []
     users: dict[str, Path] = {}
     for file in sorted((folder / "deployments").iterdir(), key=lambda file: file.stem):
         if file.suffix in _SUFFIXES:
@@ -84,7 +84,7 @@ def read_workload(folder: Path) -> Workload:
     return Workload(fabric, tuple(deployments))
 
 
-def _take_names(deployment: Deployment, users: dict[str, Path]) -> None:
+def _take_names(deployment: WorkloadDeployment, users: dict[str, Path]) -> None:
     """Notes in `users` that the deployment has its name and its VNIs, which no other may have."""
     vnis = [f"VNI {port.vni}" for port in deployment.service.host_ports]
     for key in (f"the name {deployment.name}", *vnis):
@@ -102,7 +102,7 @@ def read_switch_set(file: Path) -> frozenset[str]:
     return frozenset(switches)
 
 
-def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
+def _read_deployment(file: Path, fabric: Fabric) -> WorkloadDeployment:
     document = parse_document(file.read_bytes(), "it")
     service = load_service(document, fabric)
     name = name_of(document, file)
@@ -116,7 +116,7 @@ def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
         p4info = None if keys.get("p4info") is None else str(keys["p4info"])
         program = as_described(msgspec.json.encode(keys["program"]), p4info)
         tests = None if keys.get("tests") is None else msgspec.json.encode(keys["tests"])
-    return Deployment(name, file, service, program, _source(document, "entries", file.parent), tests)
+    return WorkloadDeployment(name, file, service, program, _source(document, "entries", file.parent), tests)
 
 
 def _source(document: Mapping[str, Any], key: str, folder: Path) -> Path | bytes | None:

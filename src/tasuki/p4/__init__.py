@@ -18,13 +18,13 @@ from tasuki.p4.access import (
 from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.bmv2.annotations import with_initial_entries
 from tasuki.p4.bmv2.dump import dump_program
-from tasuki.p4.bmv2.externs import Externs, load_externs
+from tasuki.p4.bmv2.externs import ProgramExterns, load_externs
 from tasuki.p4.bmv2.load import MEMORY_FOR_A_BYTE_OF_CODE, load_program, load_segment
 from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
 from tasuki.p4.bmv2.schema import InitialEntries
-from tasuki.p4.bmv2.source_map import LAST_CHOICE, Excerpt, map_source
+from tasuki.p4.bmv2.source_map import LAST_CHOICE, SourceExcerpt, map_source
 from tasuki.p4.digests import DigestConfig, digest_config_in, digest_row, digest_table, unnamed_digest
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.expressions import (
@@ -49,8 +49,8 @@ from tasuki.p4.expressions import (
 )
 from tasuki.p4.growth import greatest_growth_bytes, least_growth_bytes
 from tasuki.p4.hashes import CRCS, HASHES, Crc
-from tasuki.p4.interpreter.state import State
-from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
+from tasuki.p4.interpreter.state import ArrayState
+from tasuki.p4.interpreter.switch import Interpreter, InterpreterStep, PacketOutcome
 from tasuki.p4.interpreter.values import apply_operator, stored
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX, later_by
 from tasuki.p4.metering.clocks import hiding_meters_clocks, with_meters_clocks
@@ -103,6 +103,7 @@ from tasuki.p4.program import (
     Case,
     Checksum,
     Conditional,
+    ControlFlow,
     DirectMeter,
     Extract,
     ExtractNext,
@@ -111,13 +112,12 @@ from tasuki.p4.program import (
     Key,
     MatchKind,
     Node,
+    OutputQueue,
     Parameter,
     Parser,
     ParserState,
     ParserStep,
-    Pipeline,
     Program,
-    Queue,
     SelectKey,
     Table,
     Verify,
@@ -125,7 +125,7 @@ from tasuki.p4.program import (
 )
 from tasuki.p4.rekeying import state_id
 from tasuki.p4.replication.envelopes import drops_later_clones, envelope_bytes, parses_clones_again
-from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
+from tasuki.p4.replication.groups import CloneSession, GroupReplica, MulticastGroup, entity_in, rows_for
 from tasuki.p4.replication.requests import LATER_CLONES
 from tasuki.p4.replication.rewriting import SESSION_TRUNCATION
 from tasuki.p4.replication.stash import WHOLE_ENVELOPES
@@ -219,6 +219,7 @@ __all__ = [
     "Advance",
     "Array",
     "ArrayKind",
+    "ArrayState",
     "Assign",
     "ByAction",
     "ByHit",
@@ -230,6 +231,7 @@ __all__ = [
     "Code",
     "Conditional",
     "Const",
+    "ControlFlow",
     "CopyHeader",
     "CopyStack",
     "Count",
@@ -240,19 +242,19 @@ __all__ = [
     "Entries",
     "EntriesFile",
     "Entry",
-    "Excerpt",
     "Exit",
     "Expression",
-    "Externs",
     "Extract",
     "ExtractNext",
     "Field",
     "FieldType",
+    "GroupReplica",
     "Hash",
     "Header",
     "If",
     "InitialEntries",
     "Interpreter",
+    "InterpreterStep",
     "Key",
     "KeySignature",
     "LastField",
@@ -271,28 +273,26 @@ __all__ = [
     "OmissionKind",
     "Op",
     "Operator",
-    "Outcome",
+    "OutputQueue",
+    "PacketOutcome",
     "Param",
     "Parameter",
     "Parser",
     "ParserState",
     "ParserStep",
-    "Pipeline",
     "Program",
-    "Queue",
+    "ProgramExterns",
     "Random",
     "Range",
     "ReadRegister",
-    "Replica",
     "RowReader",
     "SelectKey",
     "SetInvalid",
     "SetValid",
     "Settings",
     "ShiftStack",
-    "State",
+    "SourceExcerpt",
     "Statement",
-    "Step",
     "Table",
     "TableEntries",
     "TableSignature",

@@ -27,7 +27,7 @@ from tasuki.p4.statements import (
     Count,
     Drop,
     Exit,
-    Footprint,
+    FieldFootprint,
     Hash,
     ReadRegister,
     SetInvalid,
@@ -44,7 +44,7 @@ _GLUE_STATEMENTS = (Assign, SetValid, SetInvalid, CopyHeader, Drop, Exit)
 Code = Statement | Action | Node
 
 
-def footprints(code: Code) -> list[Footprint]:
+def footprints(code: Code) -> list[FieldFootprint]:
     """Return the footprints of some code. A table has one for each of its actions."""
     if isinstance(code, Table):
         return [action.footprint for action in code.actions]
@@ -178,7 +178,7 @@ def is_glue(table: Table) -> bool:
     return not table.keys and all(map(_is_glue, footprints(table)))
 
 
-def _is_glue(code: Footprint) -> bool:
+def _is_glue(code: FieldFootprint) -> bool:
     return code.operators <= GLUE_OPERATORS and all(
         isinstance(each, _GLUE_STATEMENTS) for each in code.others
     )

@@ -9,7 +9,7 @@ from dataclasses import replace
 from tasuki.p4.access import statements_in
 from tasuki.p4.bmv2.primitives import ASSERTION_FAILED
 from tasuki.p4.expressions import Const, Field
-from tasuki.p4.program import FieldType, Header, Pipeline, Program
+from tasuki.p4.program import ControlFlow, FieldType, Header, Program
 from tasuki.p4.replication.editing import PipelineEditor
 from tasuki.p4.replication.requests import RESUBMIT, lists_asked_for
 from tasuki.p4.statements import Assign, Drop, Statement
@@ -42,11 +42,11 @@ def _is_assertion(step: object) -> bool:
     return isinstance(step, Assign) and step.target == ASSERTION_FAILED
 
 
-def _has_assertions(pipeline: Pipeline) -> bool:
+def _has_assertions(pipeline: ControlFlow) -> bool:
     return any(_is_assertion(each) for node in pipeline.nodes.values() for each in statements_in(node))
 
 
-def _dropping_failures(pipeline: Pipeline, name: str) -> Pipeline:
+def _dropping_failures(pipeline: ControlFlow, name: str) -> ControlFlow:
     editor, dropping = PipelineEditor(f"assertions.{name}"), list[Statement]([Drop()])
     if lists_asked_for(RESUBMIT, pipeline.nodes.values()):  # A resubmission would win over the drop.
         dropping.append(Assign(RESUBMIT, Const(0)))

@@ -32,7 +32,7 @@ class Named(Protocol):
 N = TypeVar("N", bound=Named)
 
 
-class Place:
+class ErrorContext:
     """Puts itself in front of the message of an `InputError` raised inside it."""
 
     def __init__(self, kind: str, name: str | int | None = None) -> None:

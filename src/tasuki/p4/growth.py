@@ -12,10 +12,10 @@ from tasuki.p4.program import (
     OUTGOING_ENVELOPE,
     Action,
     Advance,
+    ControlFlow,
     Extract,
     ExtractNext,
     ParserStep,
-    Pipeline,
     Program,
     Table,
 )
@@ -93,7 +93,7 @@ def _reshaping(action: Action, has_varbits: bool) -> Sequence[Statement]:
     return code.statements if has_varbits or VALID in [field.name for field in code.writes] else code.others
 
 
-def _most_on_one_path(program: Program, pipeline: Pipeline, sizes_bytes: Counter[str]) -> int:
+def _most_on_one_path(program: Program, pipeline: ControlFlow, sizes_bytes: Counter[str]) -> int:
     has_varbits = _has_varbits(program)
     from_here: dict[str | None, int] = {None: 0}
     for node in reversed(list(pipeline.nodes.values())):
@@ -107,7 +107,7 @@ def _most_on_one_path(program: Program, pipeline: Pipeline, sizes_bytes: Counter
     return from_here[pipeline.start]
 
 
-def _on_every_path(pipeline: Pipeline) -> set[str]:
+def _on_every_path(pipeline: ControlFlow) -> set[str]:
     """Returns the headers that are made valid on every way through a pipeline."""
     from_here: dict[str | None, set[str]] = {None: set()}
     for node in reversed(list(pipeline.nodes.values())):

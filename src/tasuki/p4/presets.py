@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from tasuki.errors import InputError
-from tasuki.p4.faults import Place, Value, find, read_number
+from tasuki.p4.faults import ErrorContext, Value, find, read_number
 from tasuki.p4.limits import MAX_PRESET_CELLS, words
 from tasuki.p4.program import Array, Program, is_added
 
@@ -29,7 +29,7 @@ def read_presets(given: Iterable[RegisterEntry], program: Program) -> dict[str, 
     values: dict[str, dict[int | None, int]] = {}
     for entry in given:
         register = find(registers, entry.register, "register")
-        with Place("register", register.name):
+        with ErrorContext("register", register.name):
             if entry.index is not None and entry.index >= register.size:
                 raise InputError(f"it has {register.size} cells, and none with index {entry.index}")
             values.setdefault(register.name, {})[entry.index] = read_number(entry.value, register.bits)
@@ -52,7 +52,7 @@ def write_presets(presets: Mapping[str, Mapping[int, int]]) -> list[RegisterEntr
     return entries
 
 
-class _Bank(msgspec.Struct, frozen=True):
+class _BankPresets(msgspec.Struct, frozen=True):
     register_entries: tuple[RegisterEntry, ...] = ()
 
 
@@ -61,7 +61,7 @@ def as_given(
 ) -> dict[str, Mapping[int, int]]:
     """Return what `read_presets` has read from an entries file, with the signs that the file gave."""
     is_negative: dict[str, dict[int | None, bool]] = {name: {} for name in presets}
-    for entry in msgspec.json.decode(entries, type=_Bank).register_entries if presets else ():
+    for entry in msgspec.json.decode(entries, type=_BankPresets).register_entries if presets else ():
         name = find(_registers_of(program), entry.register, "register").name
         is_negative[name][entry.index] = str(entry.value).lstrip().startswith("-")
     given = dict(presets)
@@ -75,6 +75,6 @@ def as_given(
 def presets_in_bank(bank: bytes) -> dict[str, dict[int, int]]:
     """Read back what `write_presets` put in an entries file. That needs neither its program nor its rows."""
     presets: dict[str, dict[int, int]] = {}
-    for entry in msgspec.json.decode(bank, type=_Bank).register_entries:
+    for entry in msgspec.json.decode(bank, type=_BankPresets).register_entries:
         presets.setdefault(entry.register, {})[entry.index or 0] = int(str(entry.value), 16)
     return presets

@@ -25,7 +25,7 @@ from msgspec.structs import astuple
 
 from tasuki.p4.entries import Call, Entry, Masked
 from tasuki.p4.expressions import VALID, Expression, Field, LastField, Lookahead
-from tasuki.p4.statements import Assign, Calculation, Footprint, Statement, footprint_of
+from tasuki.p4.statements import Assign, Calculation, FieldFootprint, Statement, footprint_of
 from tasuki.records import Record
 
 DROP_PORT = 511
@@ -97,7 +97,7 @@ PRIORITY_KINDS = ("ternary", "range")
 ArrayKind = typing.Literal["register", "counter", "meter"]
 
 
-class Queue(typing.NamedTuple):
+class OutputQueue(typing.NamedTuple):
     """The queue that a packet finds at its output port: a number of packets, and their time to leave."""
 
     depth: int = 0
@@ -270,7 +270,7 @@ class Action(Record, frozen=True, dict=True):
     body: tuple[Statement, ...] = ()
 
     @cached_property
-    def footprint(self) -> Footprint:
+    def footprint(self) -> FieldFootprint:
         return footprint_of(self.body)
 
 
@@ -403,7 +403,7 @@ Node = Table | Conditional
 
 
 @dataclass(frozen=True, slots=True)
-class Pipeline:
+class ControlFlow:
     """An acyclic graph. Once loaded, every node is reachable and comes before its successors."""
 
     start: str | None = None
@@ -431,8 +431,8 @@ class Program:
 
     headers: Mapping[str, Header]
     parser: Parser
-    ingress: Pipeline
-    egress: Pipeline
+    ingress: ControlFlow
+    egress: ControlFlow
     deparser: tuple[str, ...]
     stacks: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
     arrays: Mapping[str, Array] = field(default_factory=dict)
@@ -472,7 +472,7 @@ class Program:
         return [field for field in fields if field] if all(fields[:-1]) else []
 
     def queue_readings(self) -> dict[Field, int]:
-        """The queue fields that show a `Queue`, each with the position there of what it shows."""
+        """The queue fields that show an `OutputQueue`, each with the position there of what it shows."""
         if not (fields := self.queue_fields()):
             return {}
         _, enq_qdepth, deq_timedelta, deq_qdepth, *_ = fields

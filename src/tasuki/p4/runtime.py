@@ -13,7 +13,17 @@ from tasuki.errors import InputError, UnsupportedError
 from tasuki.memo import recall
 from tasuki.p4.digests import digest_entries
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
-from tasuki.p4.faults import Document, Place, Value, by_name, decode, full_name, read_number, shown, unknown
+from tasuki.p4.faults import (
+    Document,
+    ErrorContext,
+    Value,
+    by_name,
+    decode,
+    full_name,
+    read_number,
+    shown,
+    unknown,
+)
 from tasuki.p4.limits import (
     MAX_DEPLOYMENT_BYTES,
     MAX_MATCH_WORDS,
@@ -34,7 +44,7 @@ _RowKey = tuple[tuple[Match, ...], int]
 """A match and a priority."""
 
 
-class _Member(msgspec.Struct, forbid_unknown_fields=True):
+class _GroupMember(msgspec.Struct, forbid_unknown_fields=True):
     action_name: str
     action_params: dict[str, Value] = {}
 
@@ -46,7 +56,7 @@ class WrittenRow(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     match: dict[str, Value | list[Value]] = {}
     action_name: str | None = None
     action_params: dict[str, Value] = {}
-    actions: list[_Member] = []
+    actions: list[_GroupMember] = []
     priority: Annotated[int, msgspec.Meta(ge=0, le=MAX_SIZE)] = 0
     default_action: bool = False
     idle_timeout_ns: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)] = 0
@@ -73,7 +83,7 @@ class _Presets(msgspec.Struct):
     register_entries: list[RegisterEntry] = []
 
 
-class _Bank(msgspec.Struct):
+class _BankText(msgspec.Struct):
     """A file whose rows are left as text."""
 
     table_entries: list[msgspec.Raw] = []
@@ -102,7 +112,7 @@ def load_entries(
 
     `more_rows` were taken out of the document, and each comes with its number there.
     """
-    with Place("entries"):
+    with ErrorContext("entries"):
         file = EntriesFile() if document is None else decode(document, EntriesFile, MAX_DEPLOYMENT_BYTES)
         require_within_limits(rows=len(file.table_entries))
         tables = program.tables()
@@ -113,7 +123,7 @@ def load_entries(
             more_rows, enumerate([*file.table_entries, *_replication_rows(file, program)])
         ):
             if row.table not in names:
-                with Place("entry", number):
+                with ErrorContext("entry", number):
                     names[row.table] = full_name(row.table, tables, "table")
             grouped[names[row.table]].append((number, row))
         size = sum(
@@ -125,7 +135,7 @@ def load_entries(
             raise InputError(f"the entries have more than {MAX_MATCH_WORDS} words of keys")
         loaded = rate_entries(file.meter_entries, program) | digest_entries(file.digest_entries)
         for name, rows in sorted(grouped.items()):
-            with Place("table", name):
+            with ErrorContext("table", name):
                 loaded |= _table_entries(tables[name], signature_of(tables[name], program), rows)
         for name, orders in file.row_orders.items():
             if SHARD_MARK not in name or name not in loaded or len(orders) != len(loaded[name].rows):
@@ -136,7 +146,7 @@ def load_entries(
 
 def load_presets(document: Document, program: Program) -> Entries:
     """Load only what a file gives to registers."""
-    with Place("entries"):
+    with ErrorContext("entries"):
         file = decode(document, _Presets, MAX_DEPLOYMENT_BYTES)
         return Entries({}, read_presets(file.register_entries, program))
 
@@ -202,7 +212,7 @@ def fit_together(
     """
     texts: set[bytes] = set()
     for each in (bank, other):
-        texts.update(map(bytes, decode(each, _Bank, MAX_DEPLOYMENT_BYTES).table_entries))
+        texts.update(map(bytes, decode(each, _BankText, MAX_DEPLOYMENT_BYTES).table_entries))
     counts = Counter(written)
     for row in msgspec.json.decode(b"[%b]" % b",".join(texts), type=list[_RowOutline]):
         if not row.default_action:
@@ -234,7 +244,7 @@ def _read_table(
     entries: dict[_RowKey, Entry] = {}
     priorities = table.has_priorities
     for number, row in rows:
-        with Place("entry", number):
+        with ErrorContext("entry", number):
             if row.default_action and not (row.action_name or row.actions or row.action_params):
                 default = None  # As in P4Runtime, this restores the program's own default action.
                 continue
@@ -333,7 +343,7 @@ class RowReader:
                 raise InputError(f"{place}: {error}") from None
         if not len(given) == len(arguments) == len(parameters):
             names = [parameter.name for parameter in parameters]
-            with Place("action", action):
+            with ErrorContext("action", action):
                 for name in given.keys() - names:
                     raise unknown("parameter", name, names)
                 by_name(parameters, "parameter")

@@ -8,7 +8,7 @@ import msgspec
 
 from tasuki.memo import recall
 from tasuki.p4.digests import DigestEntry
-from tasuki.p4.faults import Document, Place, Value, decode, encoded
+from tasuki.p4.faults import Document, ErrorContext, Value, decode, encoded
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.p4.metering.rates import MeterEntry
 
@@ -41,7 +41,7 @@ class SettingsFile(msgspec.Struct):
     crc_entries: list[CrcEntry] = []
 
 
-class _Row(msgspec.Struct, gc=False):
+class _MeteredRow(msgspec.Struct, gc=False):
     table: str = ""
     meter_config: dict[str, object] | None = None
 
@@ -52,8 +52,8 @@ class _ChunkedRows(msgspec.Struct):
     rated_tables: list[str]
 
 
-class _File(SettingsFile):
-    table_entries: list[_Row] | _ChunkedRows = []
+class _FileWithRows(SettingsFile):
+    table_entries: list[_MeteredRow] | _ChunkedRows = []
 
     @property
     def rated_tables(self) -> frozenset[str]:
@@ -115,13 +115,13 @@ class Settings:
 def read_settings(entries: Document | None) -> Settings:
     if entries is None:
         return Settings()
-    with Place("entries"):
+    with ErrorContext("entries"):
         text = encoded(entries, MAX_DEPLOYMENT_BYTES)
         return recall("settings", (), text, partial(_settings_in, text), size_bytes=len(text))
 
 
 def _settings_in(entries: bytes) -> Settings:
-    file = decode(entries, _File, MAX_DEPLOYMENT_BYTES)
+    file = decode(entries, _FileWithRows, MAX_DEPLOYMENT_BYTES)
     value_sets: dict[str, list[Member]] = {}
     for entry in file.value_set_entries:
         value_sets.setdefault(entry.value_set, []).extend(entry.members)

@@ -22,7 +22,7 @@ _LIKENESSES: tuple[Callable[[SourceRow], Hashable], ...] = (
 """What tells apart the source rows that have one match, the surest sign first."""
 
 
-class Renumbering:
+class PriorityMap:
     """The priorities that a table's source rows have in another version of that table."""
 
     def __init__(self, old: TableSignature, new: TableSignature) -> None:

@@ -188,7 +188,7 @@ def flatten(body: Iterable[Statement]) -> list[Statement]:
     return statements
 
 
-class Footprint(Record, frozen=True):
+class FieldFootprint(Record, frozen=True):
     """What some `statements`, which are flattened, name. `reads` and `writes` leave out whole headers.
 
     `others` are the statements that are not an `Assign`.
@@ -202,7 +202,7 @@ class Footprint(Record, frozen=True):
     arrays: Set[str]
 
 
-def footprint_of(body: Iterable[Statement]) -> Footprint:
+def footprint_of(body: Iterable[Statement]) -> FieldFootprint:
     statements, others, expressions, writes, arrays = flatten(body), [], [], set(), set()
     for statement in statements:
         if isinstance(statement, Assign):
@@ -216,7 +216,7 @@ def footprint_of(body: Iterable[Statement]) -> Footprint:
         if isinstance(statement, ReadRegister | WriteRegister | Count | Meter):
             arrays.add(statement.array)
     reads, operators = fields_and_operators(expressions)
-    return Footprint(statements, others, reads, writes, operators, arrays)
+    return FieldFootprint(statements, others, reads, writes, operators, arrays)
 
 
 def operands(statement: Statement) -> list[Expression]:

@@ -31,12 +31,12 @@ from tasuki.p4.program import (
     Action,
     Advance,
     Conditional,
+    ControlFlow,
     Extract,
     ExtractNext,
     Node,
     ParserState,
     ParserStep,
-    Pipeline,
     Program,
     Verify,
 )
@@ -113,7 +113,7 @@ def may_time_out(program: Program, frame_bytes: int) -> bool:
     return sum(place.operations for place in _parser_work(program, steps, frame_bytes)) >= MAX_PARSER_STEPS
 
 
-def _pipeline_work(pipeline: Pipeline, price: Callable[[Node], Work]) -> list[Work]:
+def _pipeline_work(pipeline: ControlFlow, price: Callable[[Node], Work]) -> list[Work]:
     work = {name: price(node) for name, node in pipeline.nodes.items()}
     following = {name: list(filter(None, node.successors)) for name, node in pipeline.nodes.items()}
     return _dearest_path(pipeline.start, work, following)

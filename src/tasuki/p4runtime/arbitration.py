@@ -61,7 +61,7 @@ class _Role:
         self.described.config.Pack(self.rights)
 
 
-class Arbiter:
+class Arbitration:
     """A controller is any value that stands for one stream.
 
     Each change returns the controllers that must be told of it.

@@ -4,7 +4,7 @@ from finsy.proto import p4d, p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.p4runtime.pipeline import Array
+from tasuki.p4runtime.pipeline import ArrayInfo
 from tasuki.p4runtime.values import invalid
 
 _CellMessage = p4r.CounterEntry | p4r.RegisterEntry | p4r.MeterEntry
@@ -16,7 +16,7 @@ Any array may be cleared.
 """
 
 
-def read_index(array: Array, message: _CellMessage) -> int | None:
+def read_index(array: ArrayInfo, message: _CellMessage) -> int | None:
     """Return None for a message about every cell."""
     if not message.HasField("index"):
         return None
@@ -28,12 +28,12 @@ def read_index(array: Array, message: _CellMessage) -> int | None:
     return index
 
 
-def cells_to_read(array: Array, message: _CellMessage) -> range:
+def cells_to_read(array: ArrayInfo, message: _CellMessage) -> range:
     index = read_index(array, message)
     return range(array.size) if index is None else range(index, index + 1)
 
 
-def cells_to_write(array: Array, index: int | None, *, is_zero: bool) -> range | None:
+def cells_to_write(array: ArrayInfo, index: int | None, *, is_zero: bool) -> range | None:
     """Return None where the whole array is cleared, which needs no list of its cells."""
     if index is not None:
         return range(index, index + 1)
@@ -54,7 +54,7 @@ def write_count(count: tuple[int, int], into: p4r.CounterData) -> None:
     into.packet_count, into.byte_count = (number % (1 << 63) for number in count)
 
 
-def read_value(register: Array, data: p4d.P4Data) -> int:
+def read_value(register: ArrayInfo, data: p4d.P4Data) -> int:
     """Return a cell's bits, as an unsigned number."""
     cell, kind = register.cell, data.WhichOneof("data")
     if kind != cell.kind and (kind, cell.kind) != ("bitstring", "enum_value"):
@@ -73,5 +73,5 @@ def read_value(register: Array, data: p4d.P4Data) -> int:
     return number % (1 << register.bits)
 
 
-def write_value(register: Array, value: int) -> p4d.P4Data:
+def write_value(register: ArrayInfo, value: int) -> p4d.P4Data:
     return register.cell.write([value])

@@ -6,7 +6,7 @@ from functools import partial
 from finsy.proto import p4i, p4t
 
 from tasuki.memo import recall
-from tasuki.p4.faults import Place
+from tasuki.p4.faults import ErrorContext
 from tasuki.p4.types.description import (
     ERROR,
     SIGNED,
@@ -36,7 +36,7 @@ def _described(program: bytes, p4info: str | None) -> Types:
     if p4info is None:
         return describe(program, Declarations())
     info = read_p4info(p4info)
-    with Place("p4info"):
+    with ErrorContext("p4info"):
         declared = _declarations(info)
     types = describe(program, declared)
     values, enums, lookup = dict(types.values), dict(types.enums), DataTypes(info.type_info)

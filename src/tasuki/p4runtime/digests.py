@@ -11,7 +11,7 @@ import msgspec
 from finsy.proto import p4d, p4i, p4r
 
 from tasuki import digests, p4
-from tasuki.entries import TableEntry, View
+from tasuki.entries import ContentsView, TableEntry
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.values import field_head, invalid
 
@@ -63,7 +63,7 @@ _DATA_HEADS = {
 
 
 @dataclass(frozen=True, slots=True)
-class Digest:
+class DigestInfo:
     """`table` is None for a digest that the deployment's entries do not name yet.
 
     `layout` differs between two versions if their P4Infos give the digest different members.
@@ -76,7 +76,7 @@ class Digest:
     layout: str = ""
 
     @classmethod
-    def of(cls, info: p4i.Digest, types: DataTypes, tables: Container[str], name: str = "") -> "Digest":
+    def of(cls, info: p4i.Digest, types: DataTypes, tables: Container[str], name: str = "") -> "DigestInfo":
         """`name` is the program's name for it, if that is not the P4Info's."""
         name = name or info.preamble.name
         spec, table, structs = info.type_spec, p4.digest_table(name), types.info.structs
@@ -89,7 +89,7 @@ class Digest:
         entry = p4.digest_row(config)
         return TableEntry(p4.digest_table(self.name), entry.match, calls=entry.calls)
 
-    def config_in(self, view: View) -> p4.DigestConfig | None:
+    def config_in(self, view: ContentsView) -> p4.DigestConfig | None:
         """Return its config, if it is turned on."""
         row = view.find(self.row(p4.DigestConfig()))
         return p4.digest_config_in(row.calls) if isinstance(row, TableEntry) else None
@@ -116,7 +116,7 @@ class Digest:
 
 
 def names_of_unnamed(
-    info: p4i.P4Info, types: DataTypes, externs: p4.Externs, named: Container[str]
+    info: p4i.P4Info, types: DataTypes, externs: p4.ProgramExterns, named: Container[str]
 ) -> dict[str, str]:
     """p4c calls a digest with no named type `digest_N` in the P4Info, and something else in the program.
 
@@ -144,7 +144,7 @@ def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:
         raise invalid(f"{error}.") from None
 
 
-def write_config(digest: Digest, config: p4.DigestConfig) -> p4r.DigestEntry:
+def write_config(digest: DigestInfo, config: p4.DigestConfig) -> p4r.DigestEntry:
     return p4r.DigestEntry(
         digest_id=digest.id, config=p4r.DigestEntry.Config(**msgspec.structs.asdict(config))
     )

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from tasuki import p4
-from tasuki.entries import Kind, Space, TimedRow, View, items
+from tasuki.entries import ContentsView, ItemKind, Space, TimedRow, items
 from tasuki.p4runtime.hits import Hits
 
 _NANOSECOND_S = 1e-9
@@ -92,9 +92,9 @@ class IdleWatch:
     def has_rows_to_sort(self) -> bool:
         return bool(self._unsorted or self._unsearched)
 
-    def find_rows(self, view: View, now_s: float) -> None:
+    def find_rows(self, view: ContentsView, now_s: float) -> None:
         """Put some of the new rows into their cohorts, the most recently written first."""
-        held = view.items_in(Space(Kind.ROW, self.table.name))
+        held = view.items_in(Space(ItemKind.ROW, self.table.name))
         if id(held) != self._searched_items or (now_s >= self._next_search_s and not self._unsearched):
             # Only a search finds a file's rows, and written rows that have other keys in the latest version.
             self._unsearched, self._searched_items = list(held), id(held)
@@ -118,7 +118,9 @@ class IdleWatch:
     def is_sweeping(self, cohort_number: int) -> bool:
         return bool(self._cohorts[cohort_number].left_in_sweep)
 
-    def next_rows(self, view: View, *, cohort_number: int, most: int, now_s: float) -> list[WatchedRow]:
+    def next_rows(
+        self, view: ContentsView, *, cohort_number: int, most: int, now_s: float
+    ) -> list[WatchedRow]:
         """Return the next rows of a cohort's sweep, and forget the rows that have left the cohort."""
         cohort, rows, new = self._cohorts[cohort_number], [], []
         for _ in range(min(most, len(cohort.left_in_sweep))):

@@ -87,7 +87,7 @@ def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> di
     return _signs_in_the_program(program, p4.load_externs(source)) | described
 
 
-def fields_of_value_set(described: p4i.ValueSet, externs: p4.Externs) -> list[p4i.MatchField]:
+def fields_of_value_set(described: p4i.ValueSet, externs: p4.ProgramExterns) -> list[p4i.MatchField]:
     """For a set of an enum with values, p4c lists a field for each of the enum's members. It has only one."""
     declared, fields = externs.value_sets.get(described.preamble.name), list(described.match)
     if declared and len(fields) > 1 and all(each.bitwidth == declared.compressed_bitwidth for each in fields):
@@ -100,11 +100,11 @@ def has_string_types(p4info: str | None) -> bool:
     return any(each.translated_type.HasField("sdn_string") for each in types)
 
 
-def _signs_in_the_program(program: p4.Program, externs: p4.Externs) -> dict[str, bool]:
+def _signs_in_the_program(program: p4.Program, externs: p4.ProgramExterns) -> dict[str, bool]:
     return {**signed_registers(program), **externs.register_signs}
 
 
-def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p4i.P4Info:
+def derive_p4info(program: p4.Program, schema: Schema, externs: p4.ProgramExterns) -> p4i.P4Info:
     """Describe a program. Headers named `packet_in` and `packet_out` are taken to be the controller's."""
     info = p4i.P4Info(pkg_info=p4i.PkgInfo(arch="v1model"))
     tables = [table for table in program.tables().values() if p4.signature_of(table, program).is_declared]
@@ -184,7 +184,7 @@ def _add_direct_counters(info: p4i.P4Info, tables: list[p4.Table], described: di
         counted[name].direct_resource_ids.append(preamble.id)
 
 
-def _add_arrays(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
+def _add_arrays(info: p4i.P4Info, program: p4.Program, externs: p4.ProgramExterns) -> None:
     counters = [array.name for array in program.arrays.values() if array.kind == "counter"]
     for name, preamble in _preambles(p4i.P4Ids.COUNTER, counters).items():
         spec = p4i.CounterSpec(unit=p4i.CounterSpec.BOTH)
@@ -198,7 +198,7 @@ def _add_arrays(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> N
         (bitstring.int if signs.get(name) else bitstring.bit).bitwidth = program.arrays[name].bits
 
 
-def _add_meters(info: p4i.P4Info, externs: p4.Externs, tables: dict[str, p4i.Table]) -> None:
+def _add_meters(info: p4i.P4Info, externs: p4.ProgramExterns, tables: dict[str, p4i.Table]) -> None:
     def spec_of(name: str) -> p4i.MeterSpec:
         counts_bytes = externs.meters[name].type == "bytes"
         return p4i.MeterSpec(unit=p4i.MeterSpec.BYTES if counts_bytes else p4i.MeterSpec.PACKETS)
@@ -216,7 +216,7 @@ def _add_meters(info: p4i.P4Info, externs: p4.Externs, tables: dict[str, p4i.Tab
         direct[name].direct_resource_ids.append(preamble.id)
 
 
-def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
+def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.ProgramExterns) -> None:
     """Each is a struct. Unless the source gave its members' names, they get those of the fields sent."""
     copied_from = _sources_of_temporaries(program) if externs.digests else {}
     for name, preamble in _preambles(p4i.P4Ids.DIGEST, externs.digests).items():
@@ -267,7 +267,7 @@ def _member_names(fields: Sequence[p4.Field]) -> list[str]:
     ]
 
 
-def _add_value_sets(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
+def _add_value_sets(info: p4i.P4Info, program: p4.Program, externs: p4.ProgramExterns) -> None:
     for name, preamble in _preambles(p4i.P4Ids.VALUE_SET, externs.value_sets).items():
         described = info.value_sets.add(preamble=preamble, size=externs.value_sets[name].max_size)
         for number, bits in enumerate(externs.key_widths(name, program), 1):

@@ -15,7 +15,7 @@ from tasuki.errors import InputError
 from tasuki.p4.faults import unknown
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.data_types import DataType, DataTypes
-from tasuki.p4runtime.digests import Digest, names_of_unnamed
+from tasuki.p4runtime.digests import DigestInfo, names_of_unnamed
 from tasuki.p4runtime.p4info import (
     PACKET_IN,
     PACKET_OUT,
@@ -67,7 +67,7 @@ class MatchField:
 
 
 @dataclass(frozen=True, slots=True)
-class Action:
+class ActionInfo:
     """`parameters` are by id, in the program's order. `scope` is the P4Info's, in one table."""
 
     id: int
@@ -77,7 +77,7 @@ class Action:
 
 
 @dataclass(frozen=True)
-class Table:
+class TableInfo:
     """`counter` is the name of its direct counter, and `meter` that of its direct meter.
 
     `hits` names the counter that shows which rows are idle, if they can have time-outs.
@@ -86,7 +86,7 @@ class Table:
     id: int
     signature: p4.TableSignature
     fields: tuple[MatchField, ...]
-    actions: Mapping[int, Action]
+    actions: Mapping[int, ActionInfo]
     profile_id: int
     counter: str | None
     meter: str | None
@@ -106,17 +106,17 @@ class Table:
         return self.signature.has_const_default or bool(self.profile_id)
 
     @cached_property
-    def actions_by_name(self) -> Mapping[str, Action]:
+    def actions_by_name(self) -> Mapping[str, ActionInfo]:
         return {action.name: action for action in self.actions.values()}
 
 
 @dataclass(frozen=True, slots=True)
-class Profile:
+class ProfileInfo:
     """`max_group_size` and `max_weight` are 0 where the program sets none."""
 
     id: int
     name: str
-    tables: tuple[Table, ...]
+    tables: tuple[TableInfo, ...]
     has_selector: bool
     max_group_size: int
     counts_weights: bool
@@ -124,7 +124,7 @@ class Profile:
 
 
 @dataclass(frozen=True, slots=True)
-class Array:
+class ArrayInfo:
     """The cells of a counter, a register or a meter."""
 
     id: int
@@ -135,15 +135,15 @@ class Array:
 
 
 @dataclass(frozen=True, slots=True)
-class Meter:
+class MeterInfo:
     """`rates_table` is None for a meter that the deployment's entries do not name yet."""
 
-    cells: Array
+    cells: ArrayInfo
     rates_table: str | None
 
 
 @dataclass(frozen=True, slots=True)
-class ValueSet:
+class ValueSetInfo:
     """`field_bits` has the widths of its fields in the P4Info, by id, and `key_bits` those of the keys."""
 
     id: int
@@ -155,17 +155,17 @@ class ValueSet:
 
 
 @dataclass(frozen=True, slots=True)
-class Pipeline:
+class PipelineInfo:
     """Everything is by id. `p4info` is encoded, so that a worker process can make all this and send it."""
 
     p4info: bytes
-    tables: Mapping[int, Table]
-    profiles: Mapping[int, Profile]
-    counters: Mapping[int, Array]
-    registers: Mapping[int, Array]
-    meters: Mapping[int, Meter]
-    digests: Mapping[int, Digest]
-    value_sets: Mapping[int, ValueSet]
+    tables: Mapping[int, TableInfo]
+    profiles: Mapping[int, ProfileInfo]
+    counters: Mapping[int, ArrayInfo]
+    registers: Mapping[int, ArrayInfo]
+    meters: Mapping[int, MeterInfo]
+    digests: Mapping[int, DigestInfo]
+    value_sets: Mapping[int, ValueSetInfo]
     packet_in: ControllerHeader
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
@@ -186,8 +186,8 @@ def chosen(things: Mapping[int, Thing], number: int, noun: str) -> list[Thing]:
 
 
 def load_pipeline(
-    program: p4.Program, schema: Schema, p4info: str | None, externs: p4.Externs, settings: p4.Settings
-) -> Pipeline:
+    program: p4.Program, schema: Schema, p4info: str | None, externs: p4.ProgramExterns, settings: p4.Settings
+) -> PipelineInfo:
     """Raises `InputError` if the P4Info is another program's. With no P4Info, one is derived."""
     info = derive_p4info(program, schema, externs) if p4info is None else read_p4info(p4info)
     try:
@@ -197,8 +197,8 @@ def load_pipeline(
 
 
 def _bind(
-    info: p4i.P4Info, program: p4.Program, schema: Schema, externs: p4.Externs, settings: p4.Settings
-) -> Pipeline:
+    info: p4i.P4Info, program: p4.Program, schema: Schema, externs: p4.ProgramExterns, settings: p4.Settings
+) -> PipelineInfo:
     _require_each_once(info)
     as_given = info.SerializeToString()
     _put_in_the_programs_order(info, schema)
@@ -208,7 +208,7 @@ def _bind(
     for table in info.tables:
         signature = _named(schema.tables, table.preamble.name, "table")
         source = sources[signature.name]
-        tables[table.preamble.id] = Table(
+        tables[table.preamble.id] = TableInfo(
             id=table.preamble.id,
             signature=signature,
             fields=_bind_fields(table, signature),
@@ -231,7 +231,7 @@ def _bind(
     widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
     types, strings = DataTypes(info.type_info), string_fields(info, schema, widths)
     unnamed = names_of_unnamed(info, types, externs, settings.digests)
-    return Pipeline(
+    return PipelineInfo(
         p4info=as_given,
         tables=tables,
         profiles=profiles,
@@ -239,7 +239,7 @@ def _bind(
         registers={each.preamble.id: _bind_register(each, program, types) for each in info.registers},
         meters={each.preamble.id: _bind_meter(each, program) for each in info.meters},
         digests={
-            each.preamble.id: Digest.of(each, types, schema.tables, unnamed.get(each.preamble.name, ""))
+            each.preamble.id: DigestInfo.of(each, types, schema.tables, unnamed.get(each.preamble.name, ""))
             for each in info.digests
         },
         value_sets={
@@ -298,7 +298,7 @@ def _bind_fields(table: p4i.Table, signature: p4.TableSignature) -> tuple[MatchF
 
 def _bind_action(
     ref: p4i.ActionRef, actions: Mapping[int, p4i.Action], table: p4.TableSignature, shared: _SharedParameters
-) -> Action:
+) -> ActionInfo:
     if ref.id not in actions:
         raise InputError(f"table {table.name!r} names action {ref.id}, which is not there")
     name = name_in_the_program(actions[ref.id], table)
@@ -308,24 +308,24 @@ def _bind_action(
         if len(set(ids)) != len(ids) or len(ids) != len(parameters):
             raise InputError(f"action {name!r} has {len(parameters)} parameters")
         shared[ref.id, parameters] = dict(zip(ids, parameters, strict=True))
-    return Action(ref.id, name, shared[ref.id, parameters], ref.scope)
+    return ActionInfo(ref.id, name, shared[ref.id, parameters], ref.scope)
 
 
-def _bind_profile(profile: p4i.ActionProfile, tables: tuple[Table, ...], schema: Schema) -> Profile:
+def _bind_profile(profile: p4i.ActionProfile, tables: tuple[TableInfo, ...], schema: Schema) -> ProfileInfo:
     source = schema.profile_by_table.get(tables[0].name)
     if source is None:
         raise InputError(f"table {tables[0].name!r} has no action profile")
     counts_weights = not profile.HasField("sum_of_members")
     limits = profile.max_group_size, counts_weights, profile.sum_of_members.max_member_weight
-    return Profile(profile.preamble.id, source.name, tables, source.has_selector, *limits)
+    return ProfileInfo(profile.preamble.id, source.name, tables, source.has_selector, *limits)
 
 
-def _bind_array(preamble: p4i.Preamble, program: p4.Program) -> Array:
+def _bind_array(preamble: p4i.Preamble, program: p4.Program) -> ArrayInfo:
     array = _named(program.arrays, preamble.name, "array")
-    return Array(preamble.id, array.name, array.size, array.bits)
+    return ArrayInfo(preamble.id, array.name, array.size, array.bits)
 
 
-def _bind_register(register: p4i.Register, program: p4.Program, types: DataTypes) -> Array:
+def _bind_register(register: p4i.Register, program: p4.Program, types: DataTypes) -> ArrayInfo:
     """A cell is one number, of the program's width."""
     array, cell = _bind_array(register.preamble, program), types.of(register.type_spec)
     if cell.is_struct_like or cell.kind == "header":
@@ -333,16 +333,16 @@ def _bind_register(register: p4i.Register, program: p4.Program, types: DataTypes
     return replace(array, cell=replace(cell, signed_bits=array.bits if cell.signed_bits else 0))
 
 
-def _bind_meter(meter: p4i.Meter, program: p4.Program) -> Meter:
+def _bind_meter(meter: p4i.Meter, program: p4.Program) -> MeterInfo:
     table = p4.rate_tables(program).get(meter.preamble.name)
     if table is None:
-        return Meter(_bind_array(meter.preamble, program), None)
-    return Meter(Array(meter.preamble.id, meter.preamble.name, table.max_size), table.name)
+        return MeterInfo(_bind_array(meter.preamble, program), None)
+    return MeterInfo(ArrayInfo(meter.preamble.id, meter.preamble.name, table.max_size), table.name)
 
 
 def _bind_value_set(
-    info: p4i.ValueSet, program: p4.Program, externs: p4.Externs, settings: p4.Settings
-) -> ValueSet:
+    info: p4i.ValueSet, program: p4.Program, externs: p4.ProgramExterns, settings: p4.Settings
+) -> ValueSetInfo:
     name = info.preamble.name
     field_bits, key_bits = (
         {each.id: each.bitwidth for each in fields_of_value_set(info, externs)},
@@ -353,7 +353,7 @@ def _bind_value_set(
     size, members = externs.value_sets[name].max_size, settings.value_sets.get(name, ())
     if len(field_bits) > len(key_bits) and size * len(field_bits) > _MOST_VALUE_SET_FIELDS:
         raise InputError(f"the members of value set {name!r} may have {_MOST_VALUE_SET_FIELDS} fields in all")
-    return ValueSet(info.preamble.id, name, size, field_bits, key_bits, members)
+    return ValueSetInfo(info.preamble.id, name, size, field_bits, key_bits, members)
 
 
 def _named(things: Mapping[str, Thing], name: str, noun: str) -> Thing:

@@ -6,8 +6,8 @@ from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.entries import Group, Kind, Member, Space, TableEntry, Verb, View
-from tasuki.p4runtime.pipeline import Profile
+from tasuki.entries import ContentsView, ItemKind, ProfileMember, SelectorGroup, Space, TableEntry, Verb
+from tasuki.p4runtime.pipeline import ProfileInfo
 from tasuki.p4runtime.replication import read_port
 from tasuki.p4runtime.tables import (
     group_size,
@@ -20,26 +20,26 @@ from tasuki.p4runtime.tables import (
 from tasuki.p4runtime.values import invalid
 
 
-def read_member(profile: Profile, verb: Verb, message: p4r.ActionProfileMember) -> Member:
+def read_member(profile: ProfileInfo, verb: Verb, message: p4r.ActionProfileMember) -> ProfileMember:
     if not message.member_id:
         raise invalid("A member's id must be above 0.")
     call = None if verb is Verb.DELETE else read_call(profile.tables[0], message.action)
-    return Member(profile.name, message.member_id, call)
+    return ProfileMember(profile.name, message.member_id, call)
 
 
-def write_member(profile: Profile, member: Member) -> p4r.ActionProfileMember:
+def write_member(profile: ProfileInfo, member: ProfileMember) -> p4r.ActionProfileMember:
     message = p4r.ActionProfileMember(action_profile_id=profile.id, member_id=member.id)
     if member.call:
         write_call(profile.tables[0], member.call, message.action)
     return message
 
 
-def read_group(profile: Profile, verb: Verb, message: p4r.ActionProfileGroup) -> Group:
+def read_group(profile: ProfileInfo, verb: Verb, message: p4r.ActionProfileGroup) -> SelectorGroup:
     """The group's `metadata` is the message itself, which also has its greatest size and its watch ports."""
     if not message.group_id:
         raise invalid("A group's id must be above 0.")
     if verb is Verb.DELETE:
-        return Group(profile.name, message.group_id)
+        return SelectorGroup(profile.name, message.group_id)
     if message.max_size < 0 or 0 < profile.max_group_size < message.max_size:
         raise invalid(f"A group of {profile.name!r} cannot have a max_size of {message.max_size}.")
     require_few_members(message.members)
@@ -51,31 +51,31 @@ def read_group(profile: Profile, verb: Verb, message: p4r.ActionProfileGroup) ->
         raise invalid("The group names a member twice. Give it a greater weight.")
     if 0 < (most or profile.max_group_size) < size:
         raise GRPCError(Status.RESOURCE_EXHAUSTED, "The members exceed the group's greatest size.")
-    return Group(profile.name, message.group_id, members, message.SerializeToString())
+    return SelectorGroup(profile.name, message.group_id, members, message.SerializeToString())
 
 
-def write_group(profile: Profile, group: Group) -> p4r.ActionProfileGroup:
+def write_group(profile: ProfileInfo, group: SelectorGroup) -> p4r.ActionProfileGroup:
     message = p4r.ActionProfileGroup.FromString(group.metadata)
     message.action_profile_id = profile.id
     return message
 
 
-def require_same_max_size(profile: Profile, message: p4r.ActionProfileGroup, view: View) -> None:
-    present = view.find(Group(profile.name, message.group_id))
-    if isinstance(present, Group) and write_group(profile, present).max_size != message.max_size:
+def require_same_max_size(profile: ProfileInfo, message: p4r.ActionProfileGroup, view: ContentsView) -> None:
+    present = view.find(SelectorGroup(profile.name, message.group_id))
+    if isinstance(present, SelectorGroup) and write_group(profile, present).max_size != message.max_size:
         raise invalid("A group keeps the max_size with which it was inserted.")
 
 
-def require_one_style(profile: Profile, view: View, *, is_one_shot: bool) -> None:
+def require_one_style(profile: ProfileInfo, view: ContentsView, *, is_one_shot: bool) -> None:
     """A selector is programmed either with members and groups or with one-shot groups, never with both."""
-    has_members = any(view.count(Space(kind, profile.name)) for kind in (Kind.MEMBER, Kind.GROUP))
-    has_rows = any(view.count(Space(Kind.ROW, table.name)) for table in profile.tables)
+    has_members = any(view.count(Space(kind, profile.name)) for kind in (ItemKind.MEMBER, ItemKind.GROUP))
+    has_rows = any(view.count(Space(ItemKind.ROW, table.name)) for table in profile.tables)
     has_one_shots = has_rows and not has_members
     if profile.has_selector and (has_members if is_one_shot else has_one_shots):
         raise mixed_styles(profile)
 
 
-def require_own_action(profile: Profile, row: TableEntry, view: View) -> None:
+def require_own_action(profile: ProfileInfo, row: TableEntry, view: ContentsView) -> None:
     """With no selector, only a row from a file or HTTP is a one-shot group. It was read as one."""
     present = view.find(row)
     if not isinstance(present, TableEntry) or present.member is not None:
@@ -94,5 +94,5 @@ def require_watch_ports(message: object, ports: Container[int], *, has_string_po
             raise invalid(f"The deployment has no port {port} to watch.")
 
 
-def mixed_styles(profile: Profile) -> GRPCError:
+def mixed_styles(profile: ProfileInfo) -> GRPCError:
     return invalid(f"{profile.name!r} cannot have both one-shot groups, and members and groups.")

@@ -7,13 +7,13 @@ from collections.abc import Iterator
 
 from google.protobuf.message import Message
 
-from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.pipeline import PipelineInfo
 
 Id = tuple[str, int]
 """The name of the field that has an id in a message, such as `table_id`, and the id."""
 
 
-def renumbered_ids(old: Pipeline, new: Pipeline) -> set[Id]:
+def renumbered_ids(old: PipelineInfo, new: PipelineInfo) -> set[Id]:
     """Return the ids that name something else now, or one of whose keys' or parameters' ids does."""
     if old is new:
         return set()
@@ -30,7 +30,7 @@ def ids_in(message: Message) -> Iterator[Id]:
             yield field.name, value
 
 
-def _names_in(pipeline: Pipeline) -> Iterator[tuple[tuple[Id, int | None], str]]:
+def _names_in(pipeline: PipelineInfo) -> Iterator[tuple[tuple[Id, int | None], str]]:
     """Yield each thing's name by its id, and each key's or parameter's by its own id as well."""
     for table in pipeline.tables.values():
         yield (("table_id", table.id), None), table.name

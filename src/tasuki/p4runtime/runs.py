@@ -5,10 +5,10 @@ from collections.abc import Iterator
 from finsy.proto import p4i
 
 from tasuki.entries.runs import MATCH_KINDS, ActionForm, FieldForm, TableForm, has_usual_rows
-from tasuki.p4runtime.pipeline import Pipeline, Table
+from tasuki.p4runtime.pipeline import PipelineInfo, TableInfo
 
 
-def table_forms(pipeline: Pipeline) -> dict[str, TableForm]:
+def table_forms(pipeline: PipelineInfo) -> dict[str, TableForm]:
     """Describe, by name, each table to which an update does nothing but change a row."""
     tables = () if pipeline.strings else pipeline.tables.values()
     usual = (
@@ -17,17 +17,17 @@ def table_forms(pipeline: Pipeline) -> dict[str, TableForm]:
     return {table.name: _form_of(table) for table in usual if _has_the_programs_keys(table)}
 
 
-def _has_the_programs_keys(table: Table) -> bool:
+def _has_the_programs_keys(table: TableInfo) -> bool:
     return [field.bits for field in table.fields] == [key.bits for key in table.signature.keys]
 
 
-def _form_of(table: Table) -> TableForm:
+def _form_of(table: TableInfo) -> TableForm:
     keys = [FieldForm(b"", field.id, field.bits, MATCH_KINDS.index(field.kind)) for field in table.fields]
     has_timeouts = bool(table.hits) and table.signature.has_idle_timeouts
     return TableForm(b"", table.id, table.signature.has_priorities, has_timeouts, keys, list(_actions(table)))
 
 
-def _actions(table: Table) -> Iterator[ActionForm]:
+def _actions(table: TableInfo) -> Iterator[ActionForm]:
     for action in table.actions.values():
         parameters = [FieldForm(b"", number, each.bits) for number, each in action.parameters.items()]
         own = table.signature.actions.get(action.name)

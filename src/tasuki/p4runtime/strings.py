@@ -48,7 +48,7 @@ class StringType(NamedTuple):
     """The `field_name` of the field that has this type."""
 
 
-class Place(NamedTuple):
+class TranslatedField(NamedTuple):
     """A field of a message that has a value of a translated type."""
 
     message: Any
@@ -78,7 +78,7 @@ class StringFields:
     def __bool__(self) -> bool:
         return bool(self.keys or self.parameters or self.metadata or self.members)
 
-    def places(self, message: Message) -> Iterator[Place]:
+    def places(self, message: Message) -> Iterator[TranslatedField]:
         """Yield the strings in an entity, a packet or a list of digests."""
         match message:
             case p4r.TableEntry():
@@ -87,26 +87,26 @@ class StringFields:
             case p4r.Action():
                 for each in message.params:
                     if of := self.parameters.get((message.action_id, each.param_id)):
-                        yield Place(each, "value", of)
+                        yield TranslatedField(each, "value", of)
             case p4r.PacketIn() | p4r.PacketOut():
                 header = "packet_in" if isinstance(message, p4r.PacketIn) else "packet_out"
                 for given in message.metadata:
                     if of := self.metadata.get((header, given.metadata_id)):
-                        yield Place(given, "value", of)
+                        yield TranslatedField(given, "value", of)
             case p4r.DigestList():
                 for data in message.data:
                     for position, member in enumerate(_leaves_of(data)):
                         if of := self.members.get((message.digest_id, position)):
-                            yield Place(member, "bitstring", of)
+                            yield TranslatedField(member, "bitstring", of)
             case _:
                 for part in _parts_of(message):
                     yield from self.places(part)
 
-    def _in_the_match(self, entry: p4r.TableEntry) -> Iterator[Place]:
+    def _in_the_match(self, entry: p4r.TableEntry) -> Iterator[TranslatedField]:
         for match in entry.match:
             kind = match.WhichOneof("field_match_type")
             if kind in ("exact", "optional") and (of := self.keys.get((entry.table_id, match.field_id))):
-                yield Place(getattr(match, kind), "value", of)
+                yield TranslatedField(getattr(match, kind), "value", of)
 
 
 def _leaves_of(data: p4d.P4Data) -> list[p4d.P4Data]:

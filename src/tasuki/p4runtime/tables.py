@@ -15,7 +15,7 @@ from tasuki.entries.groups import MOST_CALLS
 from tasuki.entries.masks import visible_part
 from tasuki.p4 import Call, Masked, Match, Range
 from tasuki.p4runtime import meters
-from tasuki.p4runtime.pipeline import MatchField, Pipeline, Profile, Table
+from tasuki.p4runtime.pipeline import MatchField, PipelineInfo, ProfileInfo, TableInfo
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
 
 Row = TableEntry | DefaultAction
@@ -24,7 +24,7 @@ Row = TableEntry | DefaultAction
 # From a message
 
 
-def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEntry) -> Row:
+def read_row(pipeline: PipelineInfo, table: TableInfo, verb: Verb, message: p4r.TableEntry) -> Row:
     """Translate the entry of an update. For a delete, only the key counts."""
     if message.is_const:
         raise invalid("A write cannot set is_const.")
@@ -74,7 +74,7 @@ def parts_kept(verb: Verb, message: p4r.TableEntry) -> Keeps:
     return keeps
 
 
-def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
+def read_match(table: TableInfo, message: p4r.TableEntry) -> tuple[Match, ...]:
     given = {field.field_id: field for field in message.match[: len(table.fields) + 1]}
     if len(given) < len(message.match):
         raise invalid("The match has a field twice, or more fields than its table.")
@@ -87,19 +87,19 @@ def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
     return tuple(match)
 
 
-def names_a_const_row(table: Table, message: p4r.TableEntry) -> bool:
+def names_a_const_row(table: TableInfo, message: p4r.TableEntry) -> bool:
     signature = table.signature
     if message.is_default_action or not signature.const_rows:
         return signature.has_const_entries and not message.is_default_action
     return signature.is_const(read_match(table, message), message.priority)
 
 
-def require_priority(table: Table, priority: int) -> None:
+def require_priority(table: TableInfo, priority: int) -> None:
     if table.signature.has_priorities and priority < 1:
         raise invalid(f"An entry of table {table.name!r} needs a priority above 0.")
 
 
-def read_priority(table: Table, message: p4r.TableEntry, *, is_new: bool = False) -> int:
+def read_priority(table: TableInfo, message: p4r.TableEntry, *, is_new: bool = False) -> int:
     """P4Runtime has no priority 0. An entries file has, and such an entry can be changed but not made."""
     if is_new or message.priority:
         require_priority(table, message.priority)
@@ -108,7 +108,7 @@ def read_priority(table: Table, message: p4r.TableEntry, *, is_new: bool = False
     return message.priority
 
 
-def read_call(table: Table, message: p4r.Action) -> Call:
+def read_call(table: TableInfo, message: p4r.Action) -> Call:
     action = table.actions.get(message.action_id)
     if action is None:
         raise invalid(f"Table {table.name!r} has no action with id {message.action_id}.")
@@ -125,7 +125,7 @@ def require_few_members(members: Sized) -> None:
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A group may have {MOST_CALLS} members.")
 
 
-def read_weights(profile: Profile, given: list[int]) -> list[int]:
+def read_weights(profile: ProfileInfo, given: list[int]) -> list[int]:
     """Check the weights of a group's members, and return the share of the flows that each gets."""
     if profile.tables[0].has_weights:
         if min(given, default=1) < 1:
@@ -136,7 +136,7 @@ def read_weights(profile: Profile, given: list[int]) -> list[int]:
     return [1] * len(given)
 
 
-def group_size(profile: Profile, weights: list[int]) -> int:
+def group_size(profile: ProfileInfo, weights: list[int]) -> int:
     """Say how much of a group's greatest size its members take."""
     if 0 < profile.max_weight < max(weights, default=1):
         raise invalid(f"A member of {profile.name!r} has a weight of at most {profile.max_weight}.")
@@ -145,11 +145,11 @@ def group_size(profile: Profile, weights: list[int]) -> int:
     return sum(weights) if profile.counts_weights else len(weights)
 
 
-def no_selector(profile: Profile) -> GRPCError:
+def no_selector(profile: ProfileInfo) -> GRPCError:
     return invalid(f"Action profile {profile.name!r} has no selector, and so no groups.")
 
 
-def _read_direct_call(table: Table, message: p4r.Action, *, as_default: bool) -> Call:
+def _read_direct_call(table: TableInfo, message: p4r.Action, *, as_default: bool) -> Call:
     """An action's scope binds entries, and not a profile's members."""
     action = table.actions.get(message.action_id)
     if action and action.scope == (p4i.ActionRef.TABLE_ONLY if as_default else p4i.ActionRef.DEFAULT_ONLY):
@@ -158,7 +158,7 @@ def _read_direct_call(table: Table, message: p4r.Action, *, as_default: bool) ->
     return read_call(table, message)
 
 
-def _read_default(table: Table, verb: Verb, message: p4r.TableEntry) -> DefaultAction:
+def _read_default(table: TableInfo, verb: Verb, message: p4r.TableEntry) -> DefaultAction:
     if verb is not Verb.MODIFY:
         raise invalid("A default entry always exists, and can only be modified.")
     if message.match or message.priority:
@@ -201,7 +201,7 @@ def _read_field(field: MatchField, given: p4r.FieldMatch | None) -> Match:
     return Masked(value, mask)
 
 
-def _check_resources(table: Table, message: p4r.TableEntry) -> None:
+def _check_resources(table: TableInfo, message: p4r.TableEntry) -> None:
     may_time_out = table.hits and not message.is_default_action
     if message.HasField("time_since_last_hit"):
         raise invalid("A write cannot set time_since_last_hit.")
@@ -212,7 +212,7 @@ def _check_resources(table: Table, message: p4r.TableEntry) -> None:
         meters.refuse_colour_counts(message)
 
 
-def require_meter(table: Table, entry: p4r.TableEntry) -> str:
+def require_meter(table: TableInfo, entry: p4r.TableEntry) -> str:
     """Return the name of the direct meter that a message about an entry wants to use."""
     if table.meter is None:
         raise invalid(f"Table {table.name!r} has no direct meter.")
@@ -226,7 +226,7 @@ def _extras_of(message: p4r.TableEntry) -> p4r.TableEntry:
 
 
 def _read_one_shot(
-    profile: Profile, table: Table, action: p4r.TableAction, extras: p4r.TableEntry
+    profile: ProfileInfo, table: TableInfo, action: p4r.TableAction, extras: p4r.TableEntry
 ) -> tuple[Call, ...]:
     """Return each action as often as its weight says. All else about the members is added to `extras`."""
     given = action.action_profile_action_set
@@ -256,7 +256,7 @@ def _read_one_shot(
 # To a message
 
 
-def write_row(table: Table, row: Row) -> p4r.TableEntry:
+def write_row(table: TableInfo, row: Row) -> p4r.TableEntry:
     message = p4r.TableEntry.FromString(row.metadata)
     message.table_id = table.id
     if isinstance(row, DefaultAction):
@@ -277,7 +277,7 @@ def write_row(table: Table, row: Row) -> p4r.TableEntry:
     return message
 
 
-def write_without_action(table: Table, row: TableEntry) -> p4r.TableEntry:
+def write_without_action(table: TableInfo, row: TableEntry) -> p4r.TableEntry:
     """Return a row as a notification of its time-out has it."""
     message = _extras_of(p4r.TableEntry.FromString(row.metadata))
     message.idle_timeout_ns = row.idle_timeout_ns
@@ -285,7 +285,7 @@ def write_without_action(table: Table, row: TableEntry) -> p4r.TableEntry:
     return message
 
 
-def write_key(table: Table, row: TableEntry, into: p4r.TableEntry) -> None:
+def write_key(table: TableInfo, row: TableEntry, into: p4r.TableEntry) -> None:
     into.table_id = table.id
     into.priority = row.priority
     for field, match in zip(table.fields, row.match, strict=True):
@@ -298,7 +298,7 @@ def write_key(table: Table, row: TableEntry, into: p4r.TableEntry) -> None:
             _write_masked(field, match, into.match.add(field_id=field.id))
 
 
-def write_call(table: Table, call: Call, into: p4r.Action) -> None:
+def write_call(table: TableInfo, call: Call, into: p4r.Action) -> None:
     action = table.actions_by_name.get(call.action)
     if action is not None:  # A P4Info may hide an action that the program or an entries file uses.
         into.action_id = action.id
@@ -318,7 +318,7 @@ def _write_masked(field: MatchField, match: Masked, into: p4r.FieldMatch) -> Non
         into.ternary.value, into.ternary.mask = value, to_bytes(match.mask)
 
 
-def _write_one_shot(table: Table, calls: tuple[Call, ...], into: p4r.ActionProfileActionSet) -> None:
+def _write_one_shot(table: TableInfo, calls: tuple[Call, ...], into: p4r.ActionProfileActionSet) -> None:
     """`into` has the members' weights already, unless the row came from a file or over HTTP."""
     members = into.action_profile_actions
     if not members:

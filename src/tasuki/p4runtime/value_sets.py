@@ -12,14 +12,14 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.p4.faults import read_number
 from tasuki.p4.settings import Member
-from tasuki.p4runtime.pipeline import ValueSet
+from tasuki.p4runtime.pipeline import ValueSetInfo
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
 
 MOST_FIELDS_IN_AN_UPDATE = 1 << 15
 """The leader reads them in one step."""
 
 
-def read_members(value_set: ValueSet, message: p4r.ValueSetEntry) -> list[Member]:
+def read_members(value_set: ValueSetInfo, message: p4r.ValueSetEntry) -> list[Member]:
     """Return the members as an entries file would have them."""
     if len(message.members) > value_set.size:
         raise GRPCError(
@@ -34,7 +34,7 @@ def read_members(value_set: ValueSet, message: p4r.ValueSetEntry) -> list[Member
     return [[hex(value) for value in _divided(number, value_set.key_bits)] for number in numbers]
 
 
-def write_members(value_set: ValueSet) -> p4r.ValueSetEntry:
+def write_members(value_set: ValueSetInfo) -> p4r.ValueSetEntry:
     message = p4r.ValueSetEntry(value_set_id=value_set.id)
     for member in value_set.members:
         given = member if isinstance(member, list) else [member]
@@ -45,7 +45,7 @@ def write_members(value_set: ValueSet) -> p4r.ValueSetEntry:
     return message
 
 
-def _read_member(value_set: ValueSet, member: p4r.ValueSetMember) -> int:
+def _read_member(value_set: ValueSetInfo, member: p4r.ValueSetMember) -> int:
     fields = member.match[: len(value_set.field_bits)]
     given = {field.field_id: field for field in fields}
     if any(not field.HasField("exact") for field in fields):

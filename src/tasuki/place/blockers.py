@@ -8,7 +8,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import maximum_flow
 
 from tasuki.fabric import Reason, Service
-from tasuki.place.hosts import Room, Shortage, Site, totals
+from tasuki.place.hosts import HostRoom, Shortage, Site, totals
 from tasuki.place.model import Chain, ChainSegment, Load, Occupancy, Outage
 from tasuki.place.network import FAR, Network
 
@@ -135,7 +135,7 @@ def of_segments(site: Site) -> Iterator[Reason]:
             budget,
             remedy="Carry fewer values between tables.",
         )
-    room, copies = Room(site), chain.service.copies
+    room, copies = HostRoom(site), chain.service.copies
     if site.programmable.sum() < copies or site.occupancy.pinned or site.without_spares:
         return
     for index, segment in enumerate(chain.segments):

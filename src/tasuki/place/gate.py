@@ -37,7 +37,7 @@ _Link = tuple[str, str]
 _SHARE_TOLERANCE = 1e-6
 
 
-class _Held(NamedTuple):
+class _HeldCopy(NamedTuple):
     copy: Copy
     segment: ChainSegment
 
@@ -99,7 +99,7 @@ def _shape_faults(
         if len(hosts) < max(len(copies), fewest[index]):
             yield Reason("copies", f"Segment {index} is on too few switches.", fewest[index], len(hosts))
         for copy in copies:
-            if checked_before[copy.switch].get(segment.id) == _Held(copy, segment):
+            if checked_before[copy.switch].get(segment.id) == _HeldCopy(copy, segment):
                 continue
             for fault in layout_faults(segment.needs, copy.layout):
                 yield Reason("stages", f"On {copy.switch}, {fault}.", subjects=(copy.switch,))
@@ -185,11 +185,11 @@ def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:
         yield Reason("metadata_budget", message, chain.metadata_bytes, budget_bytes)
 
 
-def _copies_by_switch(placed: Placed | None) -> dict[str, dict[str, _Held]]:
+def _copies_by_switch(placed: Placed | None) -> dict[str, dict[str, _HeldCopy]]:
     """Indexes a placement's copies by switch, and then by segment's id."""
-    found: dict[str, dict[str, _Held]] = defaultdict(dict)
+    found: dict[str, dict[str, _HeldCopy]] = defaultdict(dict)
     for segment, copy in each_copy(placed):
-        found[copy.switch][segment.id] = _Held(copy, segment)
+        found[copy.switch][segment.id] = _HeldCopy(copy, segment)
     return found
 
 

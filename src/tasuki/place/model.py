@@ -9,15 +9,15 @@ from typing import TypeVar
 from tasuki.digests import digest
 from tasuki.fabric import (
     Fabric,
-    Layout,
     Needs,
     Reason,
     Service,
+    StageLayout,
     StageUse,
     stage_use,
     sum_stage_use,
 )
-from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run, Turn
+from tasuki.forwarding import Deliver, Import, Purpose, Register, Resume, RouteEntry, Run, Turn
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
 from tasuki.shards import Forks
@@ -147,7 +147,7 @@ class Copy:
     """
 
     switch: str
-    layout: Layout
+    layout: StageLayout
     evicts: frozenset[str] = frozenset()
     late: bool = False
 
@@ -281,7 +281,7 @@ def only_copies(chain: Chain, placement: Placement) -> set[str]:
     return {copy.switch for copies in placement.copies if len(copies) <= least for copy in copies}
 
 
-def _ends_a_hand_over(entry: Entry) -> bool:
+def _ends_a_hand_over(entry: RouteEntry) -> bool:
     return isinstance(entry.action, Import) and entry.action.purpose is Purpose.HAND_OVER
 
 
@@ -433,7 +433,7 @@ class Routing:
     no way. `copiers` are the switches that may make copies of packets.
     """
 
-    entries: Mapping[str, tuple[Entry, ...]]
+    entries: Mapping[str, tuple[RouteEntry, ...]]
     lasting: frozenset[str]
     carrying: frozenset[str]
     holders: Mapping[str, tuple[str, ...]]

@@ -64,7 +64,7 @@ class Network:
         self.switches_beside = cache(lambda node: frozenset(fabric.switches.keys() & fabric.neighbours[node]))
         self.census = Census(fabric.switches.values())
         self._group_masks = cache(self.mask)
-        self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: View(self, nodes, links))
+        self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: NetworkView(self, nodes, links))
 
     def vector(self, values: Mapping[str, float]) -> Vector:
         """Lists the values by switch, with zero for a switch that is not named. Endpoints are left out."""
@@ -101,16 +101,16 @@ class Network:
             return 0
         return sum(a != b for a, b in pairwise(map(self.fabric.machines.get, nodes)))
 
-    def without(self, outage: Outage) -> "View":
+    def without(self, outage: Outage) -> "NetworkView":
         """The network as routes see it during an outage, and without drained links. Views are cached."""
         return self._views(outage.nodes | outage.draining, outage.links | self.fabric.drained_links)
 
-    def whole(self) -> "View":
+    def whole(self) -> "NetworkView":
         """The network with every link, drained or not."""
         return self._views(frozenset(), frozenset())
 
 
-class View:
+class NetworkView:
     """What is left of a network without some nodes and links. No path passes through an endpoint."""
 
     def __init__(self, network: Network, nodes: frozenset[str], links: frozenset[frozenset[str]]) -> None:
@@ -120,7 +120,7 @@ class View:
         self._beside: dict[str, frozenset[str]] = {}
         # A weak reference, since otherwise a view that is no longer kept would hold its distances until a
         # full collection.
-        self.distances = lru_cache(_KEPT_DISTANCES)(partial(View.find_distances, weakref.proxy(self)))
+        self.distances = lru_cache(_KEPT_DISTANCES)(partial(NetworkView.find_distances, weakref.proxy(self)))
 
         count, index = len(network.switches), network.index
         self.present = ~network.mask(nodes)

@@ -11,11 +11,11 @@ from collections.abc import Collection, Container
 import numpy as np
 
 from tasuki.fabric import Fabric, StageUse
-from tasuki.place.hosts import Chooser, Prices, Room, Site, Tactics
+from tasuki.place.hosts import Chooser, HostRoom, Prices, Site, Tactics
 from tasuki.place.model import Placed, Placement, each_copy, only_copies
-from tasuki.place.network import View
+from tasuki.place.network import NetworkView
 from tasuki.place.reserve import total
-from tasuki.place.search import Effort
+from tasuki.place.search import PlacingEffort
 from tasuki.place.search.proposal import propose
 
 _OPEN_SHARE = 1 / 3
@@ -35,7 +35,9 @@ def wasteful_pins(fabric: Fabric, placed: Placed, shared: Container[str]) -> set
     return {switch for switch in pins if switch in shared or is_half_empty(switch)}
 
 
-def keeping_switches_open(site: Site, view: View, placement: Placement, effort: Effort) -> Placement:
+def keeping_switches_open(
+    site: Site, view: NetworkView, placement: Placement, effort: PlacingEffort
+) -> Placement:
     """Adds spare copies in place of new wasteful pins that would leave too few switches open, if they fit."""
     service = site.chain.service
     if site.others.needed_open is None or service.copies > service.min_copies:
@@ -55,11 +57,11 @@ def keeping_switches_open(site: Site, view: View, placement: Placement, effort: 
 
 
 def with_spares(
-    site: Site, view: View, placement: Placement, segments: Collection[int], effort: Effort
+    site: Site, view: NetworkView, placement: Placement, segments: Collection[int], effort: PlacingEffort
 ) -> Placement | None:
     """Gives a further copy to each of these segments for which there is room. None if none gets one."""
     tactics = Tactics(tuple(np.zeros(len(site.network.switches)) for _ in placement.copies))
-    chooser = Chooser(view, Room(site), site.chain, Prices(site), placement.copies, tactics)
+    chooser = Chooser(view, HostRoom(site), site.chain, Prices(site), placement.copies, tactics)
     copies = chooser.add_spares(segments)
     found = propose(site, view, copies, effort) if copies != placement.copies else None
     return found if isinstance(found, Placement) else None

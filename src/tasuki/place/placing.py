@@ -21,9 +21,9 @@ from tasuki.place.model import (
     each_copy,
     lacks_a_spare,
 )
-from tasuki.place.network import FAR, Network, View
+from tasuki.place.network import FAR, Network, NetworkView
 from tasuki.place.pins import keeping_switches_open
-from tasuki.place.search import Effort, QuickSearch, search_thoroughly
+from tasuki.place.search import PlacingEffort, QuickSearch, search_thoroughly
 
 _THOROUGH_MS = 1000.0
 _THOROUGH_MS_PER_LINK = 0.15
@@ -73,7 +73,12 @@ def place(
     if successor:
         return _place_ahead_of(successor, site, seed, thorough=thorough)
     return search(
-        site, seed, Effort(math.inf), loosely=loosely, thorough=thorough and not loosely, may_repack=True
+        site,
+        seed,
+        PlacingEffort(math.inf),
+        loosely=loosely,
+        thorough=thorough and not loosely,
+        may_repack=True,
     )
 
 
@@ -82,7 +87,7 @@ def likely_copies(
 ) -> Copies | None:
     """Returns the copies that `place` would try first, in a fraction of its time. No route is sought."""
     site = Site(network, chain, occupancy, serving=serving, avoid=avoid)
-    quick = QuickSearch(site, Prices(site), 0, Effort(math.inf), apart=_should_keep_copies_apart(site))
+    quick = QuickSearch(site, Prices(site), 0, PlacingEffort(math.inf), apart=_should_keep_copies_apart(site))
     copies = quick.first_choice(next(views_to_try(site)))
     return None if isinstance(copies, Shortage) else copies
 
@@ -90,7 +95,7 @@ def likely_copies(
 def search(
     site: Site,
     seed: int,
-    effort: Effort,
+    effort: PlacingEffort,
     *,
     loosely: bool = False,
     thorough: bool = True,
@@ -107,10 +112,10 @@ def search(
     thorough_effort_ms = min(effort.left_ms, thorough_ms(site.network))
     prices = Prices(site, loosely=loosely)
     quick_ms = _QUICK_SHARE * thorough_effort_ms
-    quick = QuickSearch(site, prices, seed, Effort(quick_ms, effort))
+    quick = QuickSearch(site, prices, seed, PlacingEffort(quick_ms, effort))
     searches = [quick]
     if _should_keep_copies_apart(site):
-        searches.insert(0, QuickSearch(site, prices, seed, Effort(quick_ms, effort), apart=True))
+        searches.insert(0, QuickSearch(site, prices, seed, PlacingEffort(quick_ms, effort), apart=True))
     for view in views_to_try(site):
         for keep, each in product((True, False) if earlier else (False,), searches):
             found = each.run(view, keep=keep)
@@ -124,7 +129,7 @@ def search(
         if placement is None and is_for_carving and (placement := quick.by_best_fit(view)) is None:
             break
         if placement is None and thorough:
-            allowed = Effort(thorough_effort_ms, effort)
+            allowed = PlacingEffort(thorough_effort_ms, effort)
             placement = search_thoroughly(site, view, prices, seed, allowed, may_repack=may_repack)
         if placement:
             return keeping_switches_open(site, view, placement, effort)
@@ -144,7 +149,7 @@ def _should_keep_copies_apart(site: Site) -> bool:
     return has_groups and site.chain.service.copies > 1 and not site.contest
 
 
-def _take_neighbours_along(site: Site, seed: int, effort: Effort) -> Placement | None:
+def _take_neighbours_along(site: Site, seed: int, effort: PlacingEffort) -> Placement | None:
     """Moves every segment off each switch where one retires, if that pins no more switches.
 
     An only copy pins its switch. If every edit left some behind, in the end no switch could be loaded.
@@ -199,7 +204,7 @@ def _must_leave_a_link(earlier: Placed, site: Site) -> bool:
     return False
 
 
-def views_to_try(site: Site) -> Iterator[View]:
+def views_to_try(site: Site) -> Iterator[NetworkView]:
     """Yields the network without all of `avoid`, then with the uplinks of racks that it cuts off, then whole.
 
     A view in which some ports cannot reach each other is skipped, unless it is the last.

@@ -10,12 +10,12 @@ from dataclasses import dataclass, field, fields, replace
 from functools import lru_cache
 from typing import Any
 
-from tasuki.fabric import Layout, Needs, StageUse, SwitchModel, stage_use, sum_stage_use
+from tasuki.fabric import Needs, StageLayout, StageUse, SwitchModel, stage_use, sum_stage_use
 from tasuki.fabric.packing import pack_together
 from tasuki.place.model import Occupancy, Placed, Placement
 
 Use = tuple[StageUse, ...]
-Layouts = Mapping[str, Mapping[str, Layout]]
+Layouts = Mapping[str, Mapping[str, StageLayout]]
 """By switch, and then by segment's id."""
 
 
@@ -43,7 +43,7 @@ def make_way(
     evicted: Mapping[str, Needs],
     model: SwitchModel,
     fixed: Use,
-) -> tuple[Layout, dict[str, Layout]] | None:
+) -> tuple[StageLayout, dict[str, StageLayout]] | None:
     """Returns the newcomer's layout, and one for each of the residents and of the evicted segments."""
     if (together := _packed((newcomer, *residents.values()), model, fixed)) is None:
         return None
@@ -55,11 +55,11 @@ def make_way(
 
 
 @lru_cache(maxsize=1024)
-def _packed(segments: tuple[Needs, ...], model: SwitchModel, used: Use) -> list[Layout] | None:
+def _packed(segments: tuple[Needs, ...], model: SwitchModel, used: Use) -> list[StageLayout] | None:
     return pack_together(segments, model, used, thorough=False)
 
 
-def use_of(segments: Mapping[str, Needs], layouts: Mapping[str, Layout]) -> Use:
+def use_of(segments: Mapping[str, Needs], layouts: Mapping[str, StageLayout]) -> Use:
     return stage_use((layouts[name], needs) for name, needs in segments.items())
 
 

@@ -11,7 +11,7 @@ from statistics import fmean
 import numpy as np
 
 from tasuki.fabric import SwitchModel, free_room
-from tasuki.place.hosts import Room, Site, idle_share_is_low, totals
+from tasuki.place.hosts import HostRoom, Site, idle_share_is_low, totals
 from tasuki.place.hosts.best_fit import largest_first, take_best_fits
 from tasuki.place.model import Chain, ChainSegment
 from tasuki.place.network import Mask
@@ -34,7 +34,7 @@ def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) 
     `model` is the model that the chain was cut for. With `spares_idle_switches`, the chain must fit into
     switches that are in use.
     """
-    room, segments = Room(site, may_relay=True), site.chain.segments
+    room, segments = HostRoom(site, may_relay=True), site.chain.segments
     usable = site.open & ~site.idle if spares_idle_switches else site.open
     homeless = [
         index for index in largest_first(site.chain) if not _take_hosts(site, room, segments[index], usable)
@@ -79,14 +79,19 @@ def fills_a_switch(segment: ChainSegment, model: SwitchModel) -> bool:
     return bool((totals(segment.needs) > _FULL_SHARE * np.array(model.totals)).any())
 
 
-def _take_hosts(site: Site, room: Room, segment: ChainSegment, usable: Mask) -> bool:
+def _take_hosts(site: Site, room: HostRoom, segment: ChainSegment, usable: Mask) -> bool:
     """Book the copies that a segment lacks, each on the fullest switch, and say whether all found room."""
     lacking = site.chain.service.copies - int(room.serving_hosts(segment).sum())
     return len(take_best_fits(site, room, segment, usable, lacking)) >= lacking
 
 
 def _scrap_for(
-    segments: Sequence[ChainSegment], site: Site, room: Room, usable: Mask, model: SwitchModel, choice: float
+    segments: Sequence[ChainSegment],
+    site: Site,
+    room: HostRoom,
+    usable: Mask,
+    model: SwitchModel,
+    choice: float,
 ) -> SwitchModel | None:
     """Return the largest size of piece of which the scraps hold enough, shaped like most of those scraps."""
     whole = np.maximum(1, np.array(model.totals))

@@ -14,7 +14,7 @@ from functools import cache, lru_cache, partial
 import numpy as np
 
 from tasuki.place.model import Chain
-from tasuki.place.network import FAR, MACHINE_CHANGE_HOPS, Mask, Network, Vector, View
+from tasuki.place.network import FAR, MACHINE_CHANGE_HOPS, Mask, Network, NetworkView, Vector
 
 COURTESY_HOPS = 4
 _TOLL = COURTESY_HOPS + 1.0
@@ -37,12 +37,12 @@ def backbone(network: Network) -> frozenset[str]:
     count, found = len(network.switches), frozenset[str]()
     planes = max(_PLANES, len({network.fabric.machines.get(switch) for switch in network.switches}))
     for _ in range(planes if count >= _FEWEST_SWITCHES else 0):
-        plane = _plane(View(network, found, frozenset()), side_by_side=max(2, _SPINES // planes))
+        plane = _plane(NetworkView(network, found, frozenset()), side_by_side=max(2, _SPINES // planes))
         found |= {network.switches[number] for number in np.flatnonzero(plane)}
     return found if len(found) <= _LARGEST_SHARE * count else frozenset()
 
 
-def _plane(view: View, *, side_by_side: int) -> Mask:
+def _plane(view: NetworkView, *, side_by_side: int) -> Mask:
     """Marks a gateway beside each uplink, and some shortest paths from the first gateway to the others."""
     network, gateways = view.network, _gateways(view)
     plane = network.mask(gateways)
@@ -55,7 +55,7 @@ def _plane(view: View, *, side_by_side: int) -> Mask:
     return plane
 
 
-def _gateways(view: View) -> list[str]:
+def _gateways(view: NetworkView) -> list[str]:
     """Chooses few switches, greedily, such that each uplink is beside one."""
     network, gateways = view.network, list[str]()
     unserved = network.mask(switch for rack in network.fabric.endpoints.values() for switch in rack.switches)
@@ -78,7 +78,9 @@ class Transit:
     Their *costs* add `machine_hops` for each change of machine, and a toll for any other switch on the way.
     """
 
-    def __init__(self, view: View, switches: frozenset[str] | None = None, machine_hops: float = 0.0) -> None:
+    def __init__(
+        self, view: NetworkView, switches: frozenset[str] | None = None, machine_hops: float = 0.0
+    ) -> None:
         self._view = view
         self.switches = switches
         self._machine_hops = machine_hops
@@ -86,7 +88,7 @@ class Transit:
         self.distances = cache(partial(view.find_distances, through=mask))
 
     @classmethod
-    def of(cls, view: View, chain: Chain, hosts: Iterable[str]) -> "Transit":
+    def of(cls, view: NetworkView, chain: Chain, hosts: Iterable[str]) -> "Transit":
         network = view.network
         switches = shared.union(uplinks_of(network, chain), hosts) if (shared := backbone(network)) else None
         return cls(view, switches, MACHINE_CHANGE_HOPS * network.spans_machines)

@@ -16,8 +16,8 @@ part          what it is for                                       read first
 """
 
 from tasuki.rollout import reconciler
-from tasuki.rollout.admitting.making_room import PlannedMove
-from tasuki.rollout.admitting.submissions import Caller, Proposal, Submission
+from tasuki.rollout.admitting.making_room import MoveForRoom
+from tasuki.rollout.admitting.submissions import Proposal, Requester, Submission
 from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.model.count_records import Totals
@@ -36,11 +36,11 @@ from tasuki.rollout.model.state import (
     KEPT_EVENTS,
     OUTLINED_TABLES,
     TABLES,
-    Event,
     Maintenance,
-    Node,
+    NodeRecord,
     State,
     Tenant,
+    TimelineEvent,
     version_key,
 )
 from tasuki.rollout.model.totals import add_cells, owner_of
@@ -93,14 +93,12 @@ __all__ = [
     "AdminState",
     "Build",
     "CallJob",
-    "Caller",
     "CellsRead",
     "CompileJob",
     "Compiled",
     "Damage",
     "Deployment",
     "Draft",
-    "Event",
     "ExplicitRoutes",
     "Freshness",
     "Generation",
@@ -108,10 +106,10 @@ __all__ = [
     "MaintenanceProgress",
     "Memory",
     "MergeJob",
-    "Node",
+    "MoveForRoom",
+    "NodeRecord",
     "Observed",
     "Observer",
-    "PlannedMove",
     "Policy",
     "Prepared",
     "Proposal",
@@ -119,6 +117,7 @@ __all__ = [
     "Receipt",
     "Reconciler",
     "Release",
+    "Requester",
     "RoomJob",
     "RouteBatch",
     "RouteJob",
@@ -129,6 +128,7 @@ __all__ = [
     "SteadyClock",
     "Submission",
     "Tenant",
+    "TimelineEvent",
     "Totals",
     "Version",
     "add_cells",

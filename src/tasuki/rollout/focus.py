@@ -11,7 +11,7 @@ import math
 from collections.abc import Mapping
 
 from tasuki.rollout.model.indexed import differences
-from tasuki.rollout.model.plans import Plan, plans_of, unsettled
+from tasuki.rollout.model.plans import ReleasePlan, plans_of, unsettled
 from tasuki.rollout.model.room import wanting
 from tasuki.rollout.view.situation import Situation
 
@@ -37,7 +37,7 @@ def nodes_at_rest(situation: Situation) -> set[str]:
     return nodes.difference(*(each.routing.entries for plan in unsettled(state) for each in plan.generations))
 
 
-def _woken(before: Situation, plans_before: Mapping[str, Plan], now: Situation) -> set[str]:
+def _woken(before: Situation, plans_before: Mapping[str, ReleasePlan], now: Situation) -> set[str]:
     """Return the deployments for which something has changed that they could be waiting for."""
     state, memory = now.state, now.memory
     woken = memory.put_off.union(memory.drain_plan.to_detour, memory.orders) - memory.orders.under_way()
@@ -71,7 +71,7 @@ class Focus:
         self.ticked_s = self._mishap_s = -math.inf
         self._seen_mishaps: int | None = None
         self._waiting: list[str] = []
-        self._last: tuple[Situation, Mapping[str, Plan]] | None = None
+        self._last: tuple[Situation, Mapping[str, ReleasePlan]] | None = None
 
     def widen(self) -> None:
         """Have the next step look at all."""

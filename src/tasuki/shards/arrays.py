@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from tasuki import p4
 from tasuki.p4.expressions import fields_in
 from tasuki.p4.replication.editing import PipelineEditor, leading_to, replaced
-from tasuki.shards.outlining import Scratch, uses_any
+from tasuki.shards.outlining import ShardScratch, uses_any
 from tasuki.shards.sharding import ArrayShards, shard_name
 
 _Use = p4.ReadRegister | p4.WriteRegister | p4.Count | p4.Meter
@@ -35,7 +35,7 @@ class _Address:
     cell: p4.Field
 
     @classmethod
-    def of(cls, array: str, shards: ArrayShards, scratch: Scratch) -> "_Address":
+    def of(cls, array: str, shards: ArrayShards, scratch: ShardScratch) -> "_Address":
         return cls(
             shards,
             scratch.field(f"{array}.slice", shards.count.bit_length()),
@@ -58,7 +58,9 @@ class _Address:
         return replace(use, array=shard_name(use.array, number), index=self.cell)
 
 
-def choosing_in_actions(table: p4.Table, arrays: Mapping[str, ArrayShards], scratch: Scratch) -> p4.Table:
+def choosing_in_actions(
+    table: p4.Table, arrays: Mapping[str, ArrayShards], scratch: ShardScratch
+) -> p4.Table:
     """Return a table whose actions use the slices of some arrays."""
 
     def choosing(use: p4.Statement) -> list[p4.Statement]:
@@ -75,8 +77,8 @@ def choosing_in_actions(table: p4.Table, arrays: Mapping[str, ArrayShards], scra
 
 
 def choosing_by_branches(
-    pipeline: p4.Pipeline, arrays: Mapping[str, ArrayShards], program: p4.Program, scratch: Scratch
-) -> p4.Pipeline:
+    pipeline: p4.ControlFlow, arrays: Mapping[str, ArrayShards], program: p4.Program, scratch: ShardScratch
+) -> p4.ControlFlow:
     """Return a pipeline that uses the slices of some arrays. Each use must be alone in its table."""
     while first := next((node for node in pipeline.nodes.values() if uses_any(node, arrays)), None):
         (array,) = p4.arrays(first)
@@ -127,7 +129,7 @@ def _use_in(node: p4.Node) -> _Use | None:
     return next((each for each in p4.statements_in(node) if isinstance(each, _Use)), None)
 
 
-def _copied_for_each_slice(pipeline: p4.Pipeline, stretch: _Nodes, address: _Address) -> p4.Pipeline:
+def _copied_for_each_slice(pipeline: p4.ControlFlow, stretch: _Nodes, address: _Address) -> p4.ControlFlow:
     """Have a packet's first use lead into its slice's copy of the stretch, or into one more with no uses."""
     first, count = next(iter(stretch)), address.shards.count
     editor = PipelineEditor(f"slices_at.{first}")

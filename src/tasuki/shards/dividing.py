@@ -8,12 +8,12 @@ from functools import partial
 from itertools import chain, islice
 
 from tasuki import p4
-from tasuki.entries import Change, items
+from tasuki.entries import ItemChange, items
 from tasuki.entries.excerpts import ExcerptRows
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows, as_rows
 from tasuki.entries.rows import Steps
 from tasuki.memo import recall
-from tasuki.shards.placement import AtHome, InOrder, Order, order_of
+from tasuki.shards.placement import AtHome, InOrder, RowOrder, order_of
 from tasuki.shards.sharding import ArrayShards, Sharding, TableShards, holders_of_the_default, shard_name
 from tasuki.shards.steering import directory_name
 from tasuki.shards.tables import passing_on
@@ -75,7 +75,7 @@ def _divided_rows(
 
 
 def _shards_by_key(
-    positions: Mapping[bytes, bytes], order: Order
+    positions: Mapping[bytes, bytes], order: RowOrder
 ) -> tuple[dict[bytes, list[int]], _Directory]:
     """Say which shards have each of a table's rows, given their positions by key."""
     boundaries = order.boundaries_of(positions.values())
@@ -87,7 +87,7 @@ def _shards_by_key(
 
 
 def _divided_one_by_one(
-    rows: Sequence[p4.Entry], table: p4.TableSignature, order: Order
+    rows: Sequence[p4.Entry], table: p4.TableSignature, order: RowOrder
 ) -> tuple[list[p4.TableEntries], _Directory]:
     """A row keeps its order in the whole table, by which it is ranked against rows that move in later."""
     places: dict[bytes, int] = {}
@@ -108,7 +108,7 @@ def _divided_one_by_one(
 
 
 def _divided_chunks(
-    chunks: tuple[Chunk, ...], table: p4.TableSignature, order: Order
+    chunks: tuple[Chunk, ...], table: p4.TableSignature, order: RowOrder
 ) -> tuple[list[list[Chunk]], _Directory]:
     """Return each shard's part of every chunk. While all rows are at home, only new chunks are opened."""
 
@@ -128,7 +128,7 @@ def _divided_chunks(
     )
 
 
-def _divided_in_order(chunks: Sequence[Chunk], order: Order) -> tuple[list[list[Chunk]], _Directory]:
+def _divided_in_order(chunks: Sequence[Chunk], order: RowOrder) -> tuple[list[list[Chunk]], _Directory]:
     boundaries = order.boundaries_of(chain.from_iterable(order.positions(each.open()[0]) for each in chunks))
 
     def shards_of(keys: list[bytes]) -> bytes:
@@ -143,14 +143,14 @@ def _divided_in_order(chunks: Sequence[Chunk], order: Order) -> tuple[list[list[
     return found, order.directory(boundaries)
 
 
-def _parts_of(chunk: Chunk, order: Order, shards_of: Callable[[list[bytes]], bytes]) -> dict[int, Chunk]:
+def _parts_of(chunk: Chunk, order: RowOrder, shards_of: Callable[[list[bytes]], bytes]) -> dict[int, Chunk]:
     keys, values = chunk.open()
     shards = shards_of(keys)
     columns = zip(order.by_home(shards, keys), order.by_home(shards, values), strict=True)
     return {number: Chunk.of(*own) for number, own in enumerate(columns) if own[0]}
 
 
-def _by_shard(divided: Sequence[Mapping[int, Chunk]], order: Order) -> list[list[Chunk]]:
+def _by_shard(divided: Sequence[Mapping[int, Chunk]], order: RowOrder) -> list[list[Chunk]]:
     return [[each[number] for each in divided if number in each] for number in range(order.shards.count)]
 
 
@@ -192,7 +192,7 @@ class Divider:
         """Once it is open, the rows of the directory."""
         return self._order.directory(self._rows.boundaries)
 
-    def divide(self, changes: bytes, earlier: Callable[[], Iterable[Change]]) -> Steps[dict[str, bytes]]:
+    def divide(self, changes: bytes, earlier: Callable[[], Iterable[ItemChange]]) -> Steps[dict[str, bytes]]:
         """Return encoded changes by shard.
 
         `earlier` provides the net effect of all changes divided so far.
@@ -214,29 +214,31 @@ class Divider:
         if at_home.is_overfull:
             yield from self._keep_all_rows(())
 
-    def _keep_all_rows(self, changes: Iterable[Change]) -> Steps[None]:
+    def _keep_all_rows(self, changes: Iterable[ItemChange]) -> Steps[None]:
         rows = InOrder(self._order)
         if isinstance(self._base, PackedItems):
             yield from rows.fill(self._base.chunks)
         else:
-            yield from _catch_up(rows, (Change(key, value, is_new=True) for key, value in self._base.items()))
+            yield from _catch_up(
+                rows, (ItemChange(key, value, is_new=True) for key, value in self._base.items())
+            )
         yield from _catch_up(rows, changes)
         self._rows = rows
 
 
-def _in_steps(changes: Iterable[Change]) -> Iterator[list[Change]]:
+def _in_steps(changes: Iterable[ItemChange]) -> Iterator[list[ItemChange]]:
     remaining = iter(changes)
     return iter(lambda: list(islice(remaining, _CHANGES_IN_A_STEP)), [])
 
 
-def _catch_up(rows: InOrder, changes: Iterable[Change]) -> Steps[None]:
+def _catch_up(rows: InOrder, changes: Iterable[ItemChange]) -> Steps[None]:
     for some in _in_steps(changes):
         rows.apply(some)
         yield
 
 
-def _divided(rows: InOrder, changes: Iterable[Change]) -> Steps[dict[int, bytes]]:
-    divided: dict[int, list[Change]] = defaultdict(list)
+def _divided(rows: InOrder, changes: Iterable[ItemChange]) -> Steps[dict[int, bytes]]:
+    divided: dict[int, list[ItemChange]] = defaultdict(list)
     for some in _in_steps(changes):
         for number, own in enumerate(rows.apply(some)):
             if own:

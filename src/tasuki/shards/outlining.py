@@ -17,7 +17,7 @@ from tasuki.p4.statements import rewrite_statement
 SCRATCH_HEADER = f"{ADDED_PREFIX}shards"
 
 
-class Scratch:
+class ShardScratch:
     """The metadata that sharding adds. Each field is 0 when a packet arrives."""
 
     def __init__(self) -> None:
@@ -32,7 +32,9 @@ def uses_any(code: p4.Statement | p4.Action | p4.Node, arrays: Container[str]) -
     return any(name in arrays for name in p4.arrays(code))
 
 
-def outlined(editor: PipelineEditor, table: p4.Table, arrays: Container[str], scratch: Scratch) -> p4.Table:
+def outlined(
+    editor: PipelineEditor, table: p4.Table, arrays: Container[str], scratch: ShardScratch
+) -> p4.Table:
     """Return a table that uses none of some arrays. Each use is added to the editor, alone in its table."""
     movers = [action for action in table.actions if uses_any(action, arrays)]
     if not movers:
@@ -59,7 +61,7 @@ def outlined(editor: PipelineEditor, table: p4.Table, arrays: Container[str], sc
 
 
 def _without_arguments(
-    table: p4.Table, action: p4.Action, scratch: Scratch
+    table: p4.Table, action: p4.Action, scratch: ShardScratch
 ) -> tuple[list[p4.Statement], Sequence[p4.Statement]]:
     """Return statements that put an action's arguments in fields, and a body that reads them there."""
     signed, saved = table.signed_parameters(), dict[p4.Param, p4.Field]()

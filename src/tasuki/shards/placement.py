@@ -25,7 +25,7 @@ from sortedcontainers import SortedList
 from xxhash import xxh3_64_digest
 
 from tasuki import p4
-from tasuki.entries import Change, items
+from tasuki.entries import ItemChange, items
 from tasuki.entries._keys import changed_keys, changes_by_home, steered_homes, steered_positions
 from tasuki.entries.packed import Chunk
 from tasuki.entries.rows import Steps
@@ -43,7 +43,7 @@ _KEYS_IN_A_STEP = 500
 Items = dict[bytes, bytes]
 
 
-class Order:
+class RowOrder:
     """Gives the rows of one table their homes and positions. Rows come as the keys and values of items."""
 
     def __init__(self, table: TableSignature, shards: TableShards) -> None:
@@ -121,7 +121,7 @@ class Order:
         return ()
 
 
-class _SteeredOrder(Order):
+class _SteeredOrder(RowOrder):
     """A packet visits only the last shard that begins at or before its coordinate.
 
     Any row that it matches begins no later. If such a row lies in an earlier shard, it also matches the
@@ -186,14 +186,14 @@ class _SteeredOrder(Order):
         return tuple(reversed(rows))
 
 
-def order_of(table: TableSignature, shards: TableShards) -> Order:
-    return _SteeredOrder(table, shards) if shards.is_steered else Order(table, shards)
+def order_of(table: TableSignature, shards: TableShards) -> RowOrder:
+    return _SteeredOrder(table, shards) if shards.is_steered else RowOrder(table, shards)
 
 
 class AtHome:
     """Tracks a table for as long as every row is in its home shard. It keeps only each shard's row count."""
 
-    def __init__(self, order: Order) -> None:
+    def __init__(self, order: RowOrder) -> None:
         self._order = order
         self._counts = [0] * order.shards.count
         self.boundaries = order.boundaries_of(())
@@ -225,7 +225,7 @@ class AtHome:
 class InOrder:
     """Follows any table, and keeps all its rows to do so."""
 
-    def __init__(self, order: Order) -> None:
+    def __init__(self, order: RowOrder) -> None:
         self._order = order
         self._values: dict[bytes, bytes] = {}
         self._positions = SortedList()
@@ -253,7 +253,7 @@ class InOrder:
         self.boundaries = self._order.boundaries(self._positions, self._positions.bisect_left)
         self.apply(())  # This finds the rows that are copied to the next shard.
 
-    def apply(self, changes: Iterable[Change]) -> list[list[Change]]:
+    def apply(self, changes: Iterable[ItemChange]) -> list[list[ItemChange]]:
         """Return each shard's changes, including the changes that move other rows across a boundary.
 
         The directory's changes follow the last shard's.
@@ -307,20 +307,20 @@ class InOrder:
 
     def _differences(
         self, before: Mapping[bytes, bytes | None], earlier: list[bytes], after: Mapping[bytes, bytes | None]
-    ) -> list[list[Change]]:
-        divided: list[list[Change]] = [[] for _ in range(self._order.shards.count)]
+    ) -> list[list[ItemChange]]:
+        divided: list[list[ItemChange]] = [[] for _ in range(self._order.shards.count)]
         for key, position in after.items():
             was_at = before[key]
             old = None if was_at is None else bisect_right(earlier, was_at)
             new = None if position is None else bisect_right(self.boundaries, position)
             if old is not None and old != new:
-                divided[old].append(Change(key, None))
+                divided[old].append(ItemChange(key, None))
             if new is not None:
-                divided[new].append(Change(key, self._values[key], is_new=old != new))
+                divided[new].append(ItemChange(key, self._values[key], is_new=old != new))
         return divided
 
 
-def _changes_between(old: Items, new: Items) -> tuple[list[Change], list[Change]]:
+def _changes_between(old: Items, new: Items) -> tuple[list[ItemChange], list[ItemChange]]:
     """Return the deletes, and the other changes."""
-    begun = [Change(key, value, key not in old) for key, value in new.items() if old.get(key) != value]
-    return [Change(key, None) for key in old if key not in new], begun
+    begun = [ItemChange(key, value, key not in old) for key, value in new.items() if old.get(key) != value]
+    return [ItemChange(key, None) for key in old if key not in new], begun

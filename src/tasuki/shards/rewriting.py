@@ -6,7 +6,7 @@ from tasuki import p4
 from tasuki.p4.program import ADDED_PREFIX
 from tasuki.p4.replication.editing import PipelineEditor
 from tasuki.shards.arrays import choosing_by_branches, choosing_in_actions, sliced
-from tasuki.shards.outlining import SCRATCH_HEADER, Scratch, outlined, uses_any
+from tasuki.shards.outlining import SCRATCH_HEADER, ShardScratch, outlined, uses_any
 from tasuki.shards.sharding import Sharding, shard_name
 from tasuki.shards.steering import add_template
 from tasuki.shards.tables import add_shards
@@ -15,7 +15,7 @@ from tasuki.shards.tables import add_shards
 def sharded_program(program: p4.Program, sharding: Sharding) -> p4.Program:
     if not sharding:
         return program
-    scratch, arrays = Scratch(), list[p4.Array]()
+    scratch, arrays = ShardScratch(), list[p4.Array]()
     ingress, egress = (
         _sharded(each, program, sharding, scratch) for each in (program.ingress, program.egress)
     )
@@ -43,7 +43,9 @@ def program_for_banks(program: p4.Program, sharding: Sharding) -> p4.Program:
     return replace(sharded, ingress=replace(sharded.ingress, nodes=nodes)) if nodes else sharded
 
 
-def _sharded(pipeline: p4.Pipeline, program: p4.Program, sharding: Sharding, scratch: Scratch) -> p4.Pipeline:
+def _sharded(
+    pipeline: p4.ControlFlow, program: p4.Program, sharding: Sharding, scratch: ShardScratch
+) -> p4.ControlFlow:
     spread = {name: shards for name, shards in sharding.arrays.items() if shards.is_spread}
     tables = [node for node in pipeline.nodes.values() if isinstance(node, p4.Table)]
     for table in tables:
@@ -70,7 +72,7 @@ def _sharded(pipeline: p4.Pipeline, program: p4.Program, sharding: Sharding, scr
     return pipeline
 
 
-def _with_uses_named_after(table: p4.Table, pipeline: p4.Pipeline) -> p4.Pipeline:
+def _with_uses_named_after(table: p4.Table, pipeline: p4.ControlFlow) -> p4.ControlFlow:
     """Call the tables that have taken over a keyless table's uses its shards. Nothing else is left of it."""
     editor, names = PipelineEditor(""), dict[str, str | None]()
     origin = f"{ADDED_PREFIX}shards.{table.name}"

@@ -15,7 +15,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.p4.program import ADDED_PREFIX
 from tasuki.p4.replication.editing import PipelineEditor
-from tasuki.shards.outlining import Scratch
+from tasuki.shards.outlining import ShardScratch
 from tasuki.shards.sharding import TableShards, shard_name
 
 CRC_BITS = 32
@@ -96,7 +96,7 @@ class Coordinates:
 
 
 def add_template(
-    editor: PipelineEditor, table: p4.Table, shards: TableShards, program: p4.Program, scratch: Scratch
+    editor: PipelineEditor, table: p4.Table, shards: TableShards, program: p4.Program, scratch: ShardScratch
 ) -> str | None:
     """Add a table's directory and its template, and return their start."""
     coordinates = Coordinates(p4.signature_of(table, program).keys)

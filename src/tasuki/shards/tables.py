@@ -13,7 +13,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.p4.program import ADDED_PREFIX
 from tasuki.p4.replication.editing import PipelineEditor
-from tasuki.shards.outlining import Scratch
+from tasuki.shards.outlining import ShardScratch
 from tasuki.shards.sharding import TableShards, shard_name
 
 _NO_ACTION = f"{ADDED_PREFIX}no_action"
@@ -27,7 +27,7 @@ def passing_on(shards: TableShards) -> p4.Call:
     return p4.Call(f"{ADDED_PREFIX}next_of_{shards.count}_shards")
 
 
-def add_shards(editor: PipelineEditor, table: p4.Table, shards: TableShards, scratch: Scratch) -> str:
+def add_shards(editor: PipelineEditor, table: p4.Table, shards: TableShards, scratch: ShardScratch) -> str:
     """Add the shards that stand for a table, and return the first."""
     names = [action.name for action in table.actions]
     is_by_hit = isinstance(table.next, p4.ByHit)

@@ -5,20 +5,20 @@
 details.
 """
 
-from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
+from tasuki.split.graph import DependencyGraph, Edge, SourceTable, dependency_graph
 from tasuki.split.naming import names_of_array_users, stable_names
 from tasuki.split.optional import split_with_what_fits, tables_left_out
 from tasuki.split.result import (
     ALL_PASSES,
     COMPILER_VERSION,
-    CarriedValue,
     Carving,
     Limits,
     Pass,
     RegisterShape,
-    Segment,
     Solver,
     Split,
+    SplitSegment,
+    ValueOnCut,
 )
 from tasuki.split.splitter import analyse_ahead, segment_entries, sharding_for, split
 from tasuki.split.unsupported import with_omissions
@@ -26,17 +26,17 @@ from tasuki.split.unsupported import with_omissions
 __all__ = [
     "ALL_PASSES",
     "COMPILER_VERSION",
-    "CarriedValue",
     "Carving",
     "DependencyGraph",
     "Edge",
-    "GraphTable",
     "Limits",
     "Pass",
     "RegisterShape",
-    "Segment",
     "Solver",
+    "SourceTable",
     "Split",
+    "SplitSegment",
+    "ValueOnCut",
     "analyse_ahead",
     "dependency_graph",
     "names_of_array_users",

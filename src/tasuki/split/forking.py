@@ -12,8 +12,8 @@ from tasuki.fabric import SwitchModel
 from tasuki.shards import Forks, Sharding, shard_name
 from tasuki.shards.steering import copy_for_shard, directory_name, sending_to_shards
 from tasuki.split.packaging import segment_of
-from tasuki.split.result import Limits, Segment, Split
-from tasuki.split.search import Problem
+from tasuki.split.result import Limits, Split, SplitSegment
+from tasuki.split.search import SplitProblem
 
 _Segments = tuple[tuple[int, ...], ...]
 
@@ -25,7 +25,7 @@ class Isolation:
     steered: Sequence[str]
     model: SwitchModel
 
-    def with_templates_alone(self, problem: Problem) -> Problem:
+    def with_templates_alone(self, problem: SplitProblem) -> SplitProblem:
         """Show each template as filling a switch, behind its directory and all earlier uses of arrays."""
         if not self.steered:
             return problem
@@ -42,7 +42,7 @@ class Isolation:
             )
         return replace(problem, units=tuple(units))
 
-    def with_directories_last(self, segments: _Segments, problem: Problem) -> _Segments:
+    def with_directories_last(self, segments: _Segments, problem: SplitProblem) -> _Segments:
         """Move each directory to the segment just before its template's. No unit reads its result."""
         for directory, template in self._units_in(problem) if self.steered else ():
             at = next(number for number, units in enumerate(segments) if template in units)
@@ -53,7 +53,7 @@ class Isolation:
             segments = tuple(tuple(sorted(units)) for units in moved)
         return segments
 
-    def _units_in(self, problem: Problem) -> list[tuple[int, int]]:
+    def _units_in(self, problem: SplitProblem) -> list[tuple[int, int]]:
         """Return the unit of each table's directory, and that of its template."""
         numbers = {unit.name: number for number, unit in enumerate(problem.units)}
         names = ((directory_name(table), shard_name(table, 0)) for table in self.steered)
@@ -92,10 +92,10 @@ def forked(split: Split, sharding: Sharding) -> Split:
     return replace(split, segments=tuple(segments), forks=Forks(tuple(sorted(spans))))
 
 
-def _place_of(table: str, segments: Sequence[Segment]) -> int:
+def _place_of(table: str, segments: Sequence[SplitSegment]) -> int:
     """Return the number of the segment with a table, or -1 if no packet can reach that."""
     return next((number for number, segment in enumerate(segments) if table in segment.tables), -1)
 
 
-def _with_program(segment: Segment, program: p4.Program) -> Segment:
+def _with_program(segment: SplitSegment, program: p4.Program) -> SplitSegment:
     return segment_of(program, segment.carried, segment.carried_bytes)

@@ -17,7 +17,7 @@ EdgeKind = Literal["match", "action", "reverse-match", "successor"]
 
 
 @dataclass(frozen=True, slots=True)
-class GraphTable:
+class SourceTable:
     """`segments` is empty without a split, and for glue that the compiler has dissolved."""
 
     name: str
@@ -48,7 +48,7 @@ class Edge:
 
 @dataclass(frozen=True, slots=True)
 class DependencyGraph:
-    tables: tuple[GraphTable, ...]
+    tables: tuple[SourceTable, ...]
     edges: tuple[Edge, ...]
 
 
@@ -80,7 +80,7 @@ def dependency_graph(program: p4.Program, split: Split | None = None) -> Depende
         [set(map(split.sharding.whole_name, segment.tables)) for segment in split.segments] if split else []
     )
     tables = (
-        GraphTable(
+        SourceTable(
             table.name,
             *table_blocks(table, program),
             tuple(k for k, names in enumerate(held) if table.name in names),

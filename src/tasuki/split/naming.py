@@ -97,7 +97,9 @@ def with_stable_parser_locals(program: p4.Program) -> p4.Program:
 
     layout = {names.get(name, name): kind for name, kind in scalars.fields.items()}
     ingress, egress = (
-        p4.Pipeline(each.start, {name: renamed(n) if is_affected(n) else n for name, n in each.nodes.items()})
+        p4.ControlFlow(
+            each.start, {name: renamed(n) if is_affected(n) else n for name, n in each.nodes.items()}
+        )
         for each in (program.ingress, program.egress)
     )
     states = {name: renamed(state) for name, state in program.parser.states.items()}
@@ -128,7 +130,7 @@ def _is_bare(table: p4.Table) -> bool:
     return is_fixed and not (table.direct_counter or table.direct_meter)
 
 
-def _renamed(pipeline: p4.Pipeline, names: dict[str, str]) -> p4.Pipeline:
+def _renamed(pipeline: p4.ControlFlow, names: dict[str, str]) -> p4.ControlFlow:
     def onward(name: str | None) -> str | None:
         return name and names.get(name, name)
 
@@ -147,4 +149,4 @@ def _renamed(pipeline: p4.Pipeline, names: dict[str, str]) -> p4.Pipeline:
             )
         else:
             nodes.append(structs.replace(node, next=redirected(node, onward)))
-    return p4.Pipeline(onward(pipeline.start), {node.name: node for node in nodes})
+    return p4.ControlFlow(onward(pipeline.start), {node.name: node for node in nodes})

@@ -8,12 +8,12 @@ from itertools import islice
 from tasuki import p4
 from tasuki.fabric import Reason
 from tasuki.fabric.cost import members
-from tasuki.split.carry import Abstraction, Part
+from tasuki.split.carry import Abstraction, SegmentPart
 from tasuki.split.dataflow import REMEMBERED, Term
 from tasuki.split.emit import received_fields
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
-from tasuki.split.result import MOST_NAMED_TABLES, CarriedValue, Limits, source_name
+from tasuki.split.result import MOST_NAMED_TABLES, Limits, ValueOnCut, source_name
 
 _MOST_TRIED = 12
 _MOST_SUBJECTS = 5
@@ -27,21 +27,21 @@ class WorstCut:
     program: p4.Program
     segment: int
     carried_bytes: int
-    savings: list[tuple[CarriedValue, int]]
+    savings: list[tuple[ValueOnCut, int]]
 
 
-def carried_values(abstraction: Abstraction, later: Sequence[Part]) -> list[CarriedValue]:
+def carried_values(abstraction: Abstraction, later: Sequence[SegmentPart]) -> list[ValueOnCut]:
     """List the values carried into the first of these parts, widest first.
 
     `bits` includes bits in the frame.
     """
     layout = later[0].incoming
-    values = [CarriedValue(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
+    values = [ValueOnCut(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
     values += _described(abstraction, later).values()
     return sorted(values, key=lambda value: -value.bits)
 
 
-def worst_compiled_cut(abstraction: Abstraction, parts: Sequence[Part]) -> WorstCut:
+def worst_compiled_cut(abstraction: Abstraction, parts: Sequence[SegmentPart]) -> WorstCut:
     """A value that the worst packet does not need saves nothing, so each is left out in turn to see."""
     segment = max(range(len(parts)), key=lambda k: parts[k].incoming.bits)
     layout, described = parts[segment].incoming, _described(abstraction, parts[segment:])
@@ -100,7 +100,7 @@ def envelope_over_budget(program: p4.Program, limits: Limits) -> Reason:
     return Reason("metadata_budget", message, needed, available, remedy=remedy)
 
 
-def _described(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, CarriedValue]:
+def _described(abstraction: Abstraction, later: Sequence[SegmentPart]) -> dict[Term, ValueOnCut]:
     flow, layout = abstraction.flow, later[0].incoming
     tables = {unit.number: unit.table.name for unit in flow.units}
     received = received_fields(layout, flow.program)
@@ -112,7 +112,7 @@ def _described(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, Ca
         writers = tuple(islice(makers, MOST_NAMED_TABLES))[::-1]
         readers = sorted(members(abstraction.reading_units.get(term, 0) & to_come))
         its_readers = tuple(tables[number] for number in readers[:MOST_NAMED_TABLES])
-        described[term] = CarriedValue(_name_of(term), coding.bits, writers, its_readers, received[term])
+        described[term] = ValueOnCut(_name_of(term), coding.bits, writers, its_readers, received[term])
     return described
 
 

@@ -77,7 +77,7 @@ class RegisterShape:
     writes_per_packet: int = field(default=1, compare=False)
 
 
-class CarriedValue(Record, frozen=True):
+class ValueOnCut(Record, frozen=True):
     """One value on a cut: its name in the source, its bits in the packet, and the tables concerned.
 
     The tables are the last few that produce the value, and the first few that read it. `received_as` is the
@@ -98,14 +98,14 @@ def source_name(field: str, *, is_remembered: bool = False) -> str:
 
 
 @dataclass(frozen=True, slots=True)
-class Segment:
+class SplitSegment:
     """A BMv2 program that depends on no entries. `carried` is what it hands to the next segment."""
 
     program: bytes
     needs: Needs
     tables: tuple[str, ...]
     registers: tuple[RegisterShape, ...]
-    carried: tuple[CarriedValue, ...]
+    carried: tuple[ValueOnCut, ...]
     carried_bytes: int
 
 
@@ -119,7 +119,7 @@ class Split:
     `packed_into` is the `models_fingerprint` of the limits that its segments were found to fit.
     """
 
-    segments: tuple[Segment, ...]
+    segments: tuple[SplitSegment, ...]
     carried_bytes: int
     memo: bytes = b""
     envelope_bytes: int = 0

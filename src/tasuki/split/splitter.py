@@ -34,11 +34,11 @@ from tasuki.shards import (
 from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split import search
 from tasuki.split.analysis import analyse, leave_analysis, verified
-from tasuki.split.carry import Abstraction, Part, Witness, parts_of, witness_of
+from tasuki.split.carry import Abstraction, SegmentPart, WorstPacket, parts_of, witness_of
 from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation, cannot_fork, forked
 from tasuki.split.naming import names_of_array_users, stable_names, with_names
-from tasuki.split.packaging import Writer, plain_split, segment_of
+from tasuki.split.packaging import SplitWriter, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
 from tasuki.split.report import (
@@ -48,7 +48,7 @@ from tasuki.split.report import (
     worst_compiled_cut,
     worst_plain_cut,
 )
-from tasuki.split.result import ALL_PASSES, Limits, Pass, Segment, Solver, Split
+from tasuki.split.result import ALL_PASSES, Limits, Pass, Solver, Split, SplitSegment
 from tasuki.split.shard_refusals import of_the_source, refuse_by_size
 from tasuki.split.verifier import verify_segment, without_unused_arrays
 
@@ -71,7 +71,7 @@ _Segments = tuple[tuple[int, ...], ...]
 
 
 @dataclass(frozen=True, slots=True)
-class _Memo:
+class _SearchMemo:
     """Where the search ended, with a fingerprint of each table's code, or else where the plain split cut."""
 
     start: search.Start | None = None
@@ -93,7 +93,7 @@ class _Proposal:
     write: Callable[[], Split]
     explain: Callable[[], WorstCut]
     replays_the_parser: bool
-    draft: Callable[[Mapping[int, Segment]], Split]
+    draft: Callable[[Mapping[int, SplitSegment]], Split]
 
 
 def split(
@@ -107,12 +107,12 @@ def split(
     improve: bool = False,
     solver: Solver = "default",
     passes: Collection[Pass] = ALL_PASSES,
-    try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
+    try_segment: Callable[[SplitSegment, p4.Program], object] = lambda *_: None,
     sharding: Sharding | None = None,
     renames_statements: bool = False,
     on_draft: Callable[[Split], object] | None = None,
     mapper: Mapper = one_by_one,
-    on_tried: Callable[[Segment, Any], object] = lambda *_: None,
+    on_tried: Callable[[SplitSegment, Any], object] = lambda *_: None,
 ) -> Split | Refusal:
     """A chain of segments that does what the program does, or why none was found.
 
@@ -216,8 +216,8 @@ class _Judge:
         self,
         limits: Limits,
         previous: Split | None,
-        try_segment: Callable[[Segment, p4.Program], object],
-        on_tried: Callable[[Segment, Any], object],
+        try_segment: Callable[[SplitSegment, p4.Program], object],
+        on_tried: Callable[[SplitSegment, Any], object],
         mapper: Mapper,
     ) -> None:
         self.limits, self._previous, self._try_segment = limits, previous, try_segment
@@ -228,7 +228,7 @@ class _Judge:
             self._passed if previous and previous.packed_into == limits.models_fingerprint else set()
         )
 
-    def send_draft(self, proposal: _Proposal | Refusal | None, memo: _Memo) -> None:
+    def send_draft(self, proposal: _Proposal | Refusal | None, memo: _SearchMemo) -> None:
         """Give `on_draft` the first proposal that is within the budget."""
         if (
             self.on_draft
@@ -379,7 +379,7 @@ def _or_refusal(compile_cleverly: Callable[[], T | Refusal]) -> T | Refusal:
 def _propose_compiled(
     compiler_for: Callable[[frozenset[Pass]], "_Compiler"],
     passes: frozenset[Pass],
-    memo: _Memo,
+    memo: _SearchMemo,
     budget_bytes: int,
 ) -> _Proposal | Refusal:
     """Propose the compiler's split, with or without the pass that parks values in the frame.
@@ -392,7 +392,7 @@ def _propose_compiled(
         proposal = compiler_for(passes - {"park"}).propose(memo)
         if _bytes_of(proposal) <= budget_bytes:
             return proposal
-        memo = _Memo()
+        memo = _SearchMemo()
     compiler = compiler_for(passes)
     is_edit = memo.start and not compiler.improves
     if is_edit or "park" not in passes or not compiler.is_worth_two_searches:
@@ -404,7 +404,7 @@ def _propose_compiled(
     has_time = compiler.search_s() >= compiler.analysis_s
     if _bytes_of(proposal) <= min(_FEW_BYTES, budget_bytes) or not (has_time or has_lost_its_way):
         return proposal
-    return min(proposal, compiler_for(passes - {"park"}).propose(_Memo()), key=_bytes_of)
+    return min(proposal, compiler_for(passes - {"park"}).propose(_SearchMemo()), key=_bytes_of)
 
 
 def _bytes_of(proposal: _Proposal | Refusal) -> float:
@@ -429,7 +429,7 @@ class _Compiler:
         abstraction, ahead_s = analyse(program, passes)
         self._abstraction = abstraction
         self._isolation, laid_out = isolation, cache(partial(parts_of, abstraction, layouts={}))
-        self._parts: Callable[[_Segments], list[Part]] = lambda segments: laid_out(
+        self._parts: Callable[[_Segments], list[SegmentPart]] = lambda segments: laid_out(
             isolation.with_directories_last(segments, abstraction.problem)
         )
         self._solve = partial(
@@ -438,7 +438,7 @@ class _Compiler:
             measure=self._measure,
             reprice=self._reprice,
         )
-        self._witnesses: list[Witness] = []
+        self._witnesses: list[WorstPacket] = []
         self._mapper = mapper
         self._left_s: Callable[[], float] = lambda: left_s() - ahead_s
         self.improves, self.was_misled = improves, False
@@ -449,7 +449,7 @@ class _Compiler:
     def search_s(self) -> float:
         return self._left_s() - _WRITING_FACTOR * self.analysis_s
 
-    def propose(self, memo: _Memo, search_s: float | None = None) -> _Proposal | Refusal:
+    def propose(self, memo: _SearchMemo, search_s: float | None = None) -> _Proposal | Refusal:
         abstraction, solve = self._abstraction, self._solve
         fingerprints = _fingerprints(abstraction)
         start = _start(memo, fingerprints, improve=self.improves)
@@ -463,10 +463,10 @@ class _Compiler:
         if isinstance(solution, Refusal):
             return solution
         best = self._parts(solution.segments)
-        writer = Writer(abstraction, best, self._mapper)
+        writer = SplitWriter(abstraction, best, self._mapper)
         outlines = outlines_of(abstraction.flow, best, fingerprints)
         stored = msgspec.msgpack.encode(
-            _Memo(
+            _SearchMemo(
                 solution.restart, fingerprints, parks="park" in abstraction.passes, outlines=tuple(outlines)
             )
         )
@@ -488,7 +488,7 @@ class _Compiler:
         self.was_misled |= carried_bytes > solution.worst_bytes + _MISLED_BY_BYTES
         return carried_bytes
 
-    def _reprice(self) -> search.Problem | None:
+    def _reprice(self) -> search.SplitProblem | None:
         witnesses, self._witnesses = self._witnesses, []
         return (
             self._isolation.with_templates_alone(self._abstraction.repriced(witnesses)) if witnesses else None
@@ -522,7 +522,7 @@ def _same_plain_cuts(
 
 
 def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
-    stored = msgspec.msgpack.encode(_Memo(landmarks=plain.landmarks(places)))
+    stored = msgspec.msgpack.encode(_SearchMemo(landmarks=plain.landmarks(places)))
     write = cache(lambda: replace(plain_split(plain, places), memo=stored))
     return _Proposal(
         max((plain.cuts[place].bytes for place in places), default=0),
@@ -596,15 +596,15 @@ def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
     }
 
 
-def _memo_of(previous: Split | None) -> _Memo:
+def _memo_of(previous: Split | None) -> _SearchMemo:
     """Decode the last split's memo. An older release's memo is ignored, which only loses a starting point."""
     with suppress(msgspec.DecodeError):
         if previous and previous.memo:
-            return msgspec.msgpack.decode(previous.memo, type=_Memo)
-    return _Memo()
+            return msgspec.msgpack.decode(previous.memo, type=_SearchMemo)
+    return _SearchMemo()
 
 
-def _start(memo: _Memo, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
+def _start(memo: _SearchMemo, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
     if memo.start is None:
         return None
     edited = frozenset(name for name, _ in fingerprints.items() ^ (memo.fingerprints or {}).items())

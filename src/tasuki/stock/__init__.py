@@ -15,17 +15,17 @@ p4info     describes the result to a P4Runtime client
 `tasuki.stock_agent` drives the switch.
 """
 
-from tasuki.stock.frame import HEADER_BYTES, Kind, LinkHeader, Order
+from tasuki.stock.frame import HEADER_BYTES, FrameKind, LinkHeader, SwitchOrder
 from tasuki.stock.linker import Linked, link
 from tasuki.stock.p4info import p4info_of
 from tasuki.stock.refusals import refusal_of, require_linkable
 
 __all__ = [
     "HEADER_BYTES",
-    "Kind",
+    "FrameKind",
     "LinkHeader",
     "Linked",
-    "Order",
+    "SwitchOrder",
     "link",
     "p4info_of",
     "refusal_of",

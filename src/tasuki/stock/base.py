@@ -20,14 +20,22 @@ from tasuki import p4
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4.program import ADDED_PREFIX
 from tasuki.stock import memory
-from tasuki.stock.frame import ETHER_TYPE, FIELD_BITS, HEADER_BYTES, LOCAL_UNICAST, PORTS, Kind, Order
+from tasuki.stock.frame import (
+    ETHER_TYPE,
+    FIELD_BITS,
+    HEADER_BYTES,
+    LOCAL_UNICAST,
+    PORTS,
+    FrameKind,
+    SwitchOrder,
+)
 
 CPU_PORT = 510
 PORT_BITS, NUMBER_BITS = 9, 32
 ARRIVE, DEPART, COUNT, GO = "arrive", "depart", "count", "go"
 AFTER_INGRESS, AFTER_EGRESS = "is_dropped_in_ingress", "is_dropped_in_egress"
 
-_OWN_MEMORY = memory.Memory()
+_OWN_MEMORY = memory.RegionAllocator()
 FLUSHED = _OWN_MEMORY.take(FIELD_BITS["note"], PORTS)
 COUNTS = _OWN_MEMORY.take(memory.COUNT_BITS, 1 << 18)
 """The packets of the routes. Its agent says which cell counts what."""
@@ -133,13 +141,16 @@ def parser_states(first_states: Mapping[int, str]) -> list[p4.ParserState]:
     body, anything = p4.ParserState("body", (p4.Extract(BODY),)), p4.Masked(0, 0)
     cases = (
         *(p4.Case((_exactly(slot, 16), anything), state) for slot, state in first_states.items()),
-        *(p4.Case((anything, _exactly(each, 8)), body.name) for each in (Order.SET, Order.OPEN, Order.WRITE)),
+        *(
+            p4.Case((anything, _exactly(each, 8)), body.name)
+            for each in (SwitchOrder.SET, SwitchOrder.OPEN, SwitchOrder.WRITE)
+        ),
     )
     steps = p4.Extract(LINK), p4.Assign(LENGTH, p4.op("-", p4.PACKET_LENGTH, HEADER_BYTES))
     return [p4.ParserState("start", steps, (_SLOT, _ORDER), cases), body]
 
 
-def ingress(segments: Mapping[int, p4.Pipeline]) -> p4.Pipeline:
+def ingress(segments: Mapping[int, p4.ControlFlow]) -> p4.ControlFlow:
     """Each of the `segments`, which are by slot, must lead to `AFTER_INGRESS`."""
     first, dispatch = _dispatch("ingress", segments, AFTER_INGRESS)
     stamping = p4.Assign(REVISION, _STAMPED), p4.Assign(REPLICA, _of_entry("replica"))
@@ -150,13 +161,13 @@ def ingress(segments: Mapping[int, p4.Pipeline]) -> p4.Pipeline:
     return _pipeline(start, *admission, stamp, *dispatch, is_dropped, drop, _depart())
 
 
-def egress(segments: Mapping[int, p4.Pipeline]) -> p4.Pipeline:
+def egress(segments: Mapping[int, p4.ControlFlow]) -> p4.ControlFlow:
     """Each of the `segments`, which are by slot, must lead to `AFTER_EGRESS`."""
     first, dispatch = _dispatch("egress", segments, AFTER_EGRESS)
     drop, leave = _dropping("drop_in_egress"), step(hidden("leave"), COUNTS.add(_SENT), None)
     is_dropped = p4.Conditional(AFTER_EGRESS, DROPPED, drop.name, leave.name)
     flushed = step(hidden("flushed"), [*FLUSHED.write(p4.EGRESS_PORT, _NOTE), p4.Drop()], None)
-    is_flush = p4.Conditional("is_flush", p4.op("==", _ORDER, Order.FLUSH.value), flushed.name, None)
+    is_flush = p4.Conditional("is_flush", p4.op("==", _ORDER, SwitchOrder.FLUSH.value), flushed.name, None)
     start = p4.Conditional("was_admitted", _ADMITTED, first, is_flush.name)
     return _pipeline(start, is_flush, flushed, *dispatch, is_dropped, drop, leave)
 
@@ -165,13 +176,13 @@ def _admission() -> list[p4.Node]:
     """Return the nodes of a frame's first pass, the start first."""
     is_listed = p4.op("&", p4.op(">>", _ENTRY, p4.INGRESS_PORT), p4.op("<", p4.INGRESS_PORT, PORTS))
     admits = _all(
-        p4.op("==", _KIND, Kind.DATA.value),
+        p4.op("==", _KIND, FrameKind.DATA.value),
         p4.op("==", _GENERATION, _of_entry("generation")),
         p4.op("or", _IS_FROM_CPU, is_listed),
         p4.op(">=", _STAMPED, _of_entry("floor")),
     )
     is_tasukis = _all(
-        p4.op("==", _NOTE, ETHER_TYPE), p4.op("==", _ORDER, Order.NONE.value), p4.op("<=", _TAG, TAGS)
+        p4.op("==", _NOTE, ETHER_TYPE), p4.op("==", _ORDER, SwitchOrder.NONE.value), p4.op("<=", _TAG, TAGS)
     )
     count = p4.Action(COUNT, (p4.Parameter("cell", NUMBER_BITS),), tuple(COUNTS.add(p4.Param(0))))
     numbering = (
@@ -180,9 +191,9 @@ def _admission() -> list[p4.Node]:
         p4.WriteRegister(_SERIALS.name, _TAG, _NOTE),
     )
     handing_over = (
-        p4.If(p4.op("==", _KIND, Kind.DATA.value), numbering),
+        p4.If(p4.op("==", _KIND, FrameKind.DATA.value), numbering),
         p4.Assign(_PORT, p4.INGRESS_PORT),
-        p4.Assign(_ORDER, p4.Const(Order.UNRUN.value)),
+        p4.Assign(_ORDER, p4.Const(SwitchOrder.UNRUN.value)),
         _TO_CPU,
     )
     looking_up = p4.ReadRegister(_ENTRY, _ENTRIES.name, _TAG), p4.Assign(_ADMITTED, admits)
@@ -208,13 +219,13 @@ def _orders() -> p4.Table:
     fetching = p4.ReadRegister(_ENTRY, _ENTRIES.name, _TAG), p4.ReadRegister(NUMBER, _SERIALS.name, _TAG)
     narrowed = p4.op("&", _BODY, p4.op("|", _ENTRY, (1 << _ENTRY_BITS) - (1 << PORTS)))
     opened = p4.op("?", p4.op("==", NUMBER, _NOTE), _BODY, narrowed)
-    bodies: dict[Order, tuple[p4.Statement, ...]] = {
-        Order.SEND: (out, p4.Assign(_PORT, p4.Const(LOCAL_UNICAST)), p4.Assign(_ORDER, p4.Const(0))),
-        Order.SET: (*fetching, p4.WriteRegister(_ENTRIES.name, _TAG, narrowed), p4.Drop()),
-        Order.OPEN: (*fetching, p4.WriteRegister(_ENTRIES.name, _TAG, opened), p4.Drop()),
-        Order.READ: (p4.SetValid(BODY), p4.ReadRegister(_BODY, memory.ARRAY, REVISION), _TO_CPU),
-        Order.WRITE: (p4.WriteRegister(memory.ARRAY, REVISION, _BODY), p4.Drop()),
-        Order.FLUSH: (out,),
+    bodies: dict[SwitchOrder, tuple[p4.Statement, ...]] = {
+        SwitchOrder.SEND: (out, p4.Assign(_PORT, p4.Const(LOCAL_UNICAST)), p4.Assign(_ORDER, p4.Const(0))),
+        SwitchOrder.SET: (*fetching, p4.WriteRegister(_ENTRIES.name, _TAG, narrowed), p4.Drop()),
+        SwitchOrder.OPEN: (*fetching, p4.WriteRegister(_ENTRIES.name, _TAG, opened), p4.Drop()),
+        SwitchOrder.READ: (p4.SetValid(BODY), p4.ReadRegister(_BODY, memory.ARRAY, REVISION), _TO_CPU),
+        SwitchOrder.WRITE: (p4.WriteRegister(memory.ARRAY, REVISION, _BODY), p4.Drop()),
+        SwitchOrder.FLUSH: (out,),
     }
     actions = [p4.Action(hidden(order.name.lower()), body=body) for order, body in bodies.items()]
     rows = (
@@ -242,7 +253,7 @@ def _depart() -> p4.Table:
         _SENT: p4.Parameter("cell", NUMBER_BITS),
     }
     setting = (p4.Assign(field, p4.Param(position)) for position, field in enumerate(fields))
-    noting = p4.Assign(_ORDER, p4.Const(Order.RAN.value)), p4.Assign(_NOTE, OUT_PORT)
+    noting = p4.Assign(_ORDER, p4.Const(SwitchOrder.RAN.value)), p4.Assign(_NOTE, OUT_PORT)
     ran = p4.Action("to_agent", body=(*noting, p4.Assign(_SENT, p4.Const(COUNTS.size)), _TO_CPU))
     return _table(
         DEPART, (_TAG, OUT_PORT), [ran, p4.Action(GO, tuple(fields.values()), tuple(setting))], None
@@ -253,7 +264,9 @@ def _dropping(name: str) -> p4.Table:
     return step(hidden(name), [*COUNTS.add(_of_entry("drops")), p4.Drop()], None)
 
 
-def _dispatch(gress: str, segments: Mapping[int, p4.Pipeline], otherwise: str) -> tuple[str, list[p4.Node]]:
+def _dispatch(
+    gress: str, segments: Mapping[int, p4.ControlFlow], otherwise: str
+) -> tuple[str, list[p4.Node]]:
     """Return the nodes that run the packet's slot, and the first of them."""
     first, nodes = otherwise, list[p4.Node]()
     for slot, pipeline in reversed(list(segments.items())):
@@ -284,5 +297,5 @@ def _table(
     )
 
 
-def _pipeline(*nodes: p4.Node) -> p4.Pipeline:
-    return p4.Pipeline(nodes[0].name, {node.name: node for node in nodes})
+def _pipeline(*nodes: p4.Node) -> p4.ControlFlow:
+    return p4.ControlFlow(nodes[0].name, {node.name: node for node in nodes})

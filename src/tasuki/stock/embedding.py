@@ -15,7 +15,7 @@ from tasuki.p4.replication.editing import replaced
 from tasuki.stock import base
 from tasuki.stock.frame import HEADER_BYTES
 from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, padded_bits
-from tasuki.stock.slots import Slot
+from tasuki.stock.slots import SegmentSlot
 
 FIRST_OWN_ERROR = len(p4.CORE_ERRORS)
 """Programs number their errors differently, so a segment's `verify` raises its own number plus this."""
@@ -26,7 +26,7 @@ _LONGER_THAN_ANY_FRAME = 1 << 30
 
 
 class Embedding:
-    def __init__(self, slot: Slot) -> None:
+    def __init__(self, slot: SegmentSlot) -> None:
         self._slot, self._names, self._segment = slot, slot.names, slot.names.segment
         self._egress_spec = slot.names.renamed(p4.EGRESS_SPEC)
         counted_bytes = slot.names.renamed(self._segment.intrinsic(p4.COUNTED_BYTES)) or base.LENGTH
@@ -44,7 +44,7 @@ class Embedding:
             states.append(replace(state, steps=tuple(s for each in state.steps for s in self._step(each))))
         return p4.Parser(states[0].name, {state.name: state for state in states})
 
-    def ingress(self) -> p4.Pipeline:
+    def ingress(self) -> p4.ControlFlow:
         segment = self._segment
         before = self._giving(
             (segment.intrinsic(p4.PARSER_ERROR), self._parser_error()),
@@ -56,7 +56,7 @@ class Embedding:
         after = p4.Assign(base.OUT_PORT, p4.op("&", port, p4.DROP_PORT))
         return self._pipeline("ingress", segment.ingress, before, after, base.AFTER_INGRESS)
 
-    def egress(self) -> p4.Pipeline:
+    def egress(self) -> p4.ControlFlow:
         segment = self._segment
         queue = (field for name, field in base.ALIASES.items() if name.startswith("queueing"))
         before = self._giving(
@@ -139,8 +139,8 @@ class Embedding:
         return record
 
     def _pipeline(
-        self, gress: str, source: p4.Pipeline, before: list[p4.Statement], after: p4.Statement, then: str
-    ) -> p4.Pipeline:
+        self, gress: str, source: p4.ControlFlow, before: list[p4.Statement], after: p4.Statement, then: str
+    ) -> p4.ControlFlow:
         names = self._names
         end = base.step(names.of_glue(f"end_{gress}"), [after], then)
         places: dict[str | None, str] = {name: names.of_node(node) for name, node in source.nodes.items()}
@@ -152,7 +152,7 @@ class Embedding:
             else:
                 arms = places[node.true_next], places[node.false_next]
                 nodes.append(p4.Conditional(places[node.name], names.renamed(node.condition), *arms))
-        return p4.Pipeline(nodes[0].name, {node.name: node for node in (*nodes, end)})
+        return p4.ControlFlow(nodes[0].name, {node.name: node for node in (*nodes, end)})
 
     def _table(self, table: p4.Table, places: Mapping[str | None, str]) -> list[p4.Node]:
         """Return the table or the two that stand for it, and if it may exit, a test before each successor."""

@@ -2,8 +2,8 @@
 
     02 generation:24 tag:16 | kind:8 revision:32 00 | 88b5
 
-Frames on the CPU port have the same header. There the three constants are free, and hold a `port`, an `Order`
-and a `note`.
+Frames on the CPU port have the same header. There the three constants are free, and hold a `port`, a
+`SwitchOrder` and a `note`.
 """
 
 import enum
@@ -20,7 +20,7 @@ LOCAL_UNICAST, ETHER_TYPE = 0x02, 0x88B5
 _LAYOUT = struct.Struct("!IHBIBH")
 
 
-class Kind(enum.IntEnum):
+class FrameKind(enum.IntEnum):
     """Each is the first byte of a locally administered unicast address."""
 
     DATA = 0x02
@@ -28,7 +28,7 @@ class Kind(enum.IntEnum):
     """It crosses one link, from agent to agent, behind the packets. Its `revision` is its number."""
 
 
-class Order(enum.IntEnum):
+class SwitchOrder(enum.IntEnum):
     """What an agent asks of its switch, or why the switch gives a frame to the agent."""
 
     NONE = 0
@@ -57,8 +57,8 @@ class LinkHeader(NamedTuple):
     generation: int = 0
     tag: int = 0
     revision: int = 0
-    kind: int = Kind.DATA
-    order: int = Order.NONE
+    kind: int = FrameKind.DATA
+    order: int = SwitchOrder.NONE
     port: int = LOCAL_UNICAST
     note: int = ETHER_TYPE
 

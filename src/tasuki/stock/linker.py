@@ -8,10 +8,10 @@ import msgspec
 from tasuki import p4
 from tasuki.stock import base
 from tasuki.stock.embedding import FIRST_OWN_ERROR, Embedding
-from tasuki.stock.memory import Memory
+from tasuki.stock.memory import RegionAllocator
 from tasuki.stock.refusals import require_linkable
 from tasuki.stock.renaming import Names
-from tasuki.stock.slots import Slot
+from tasuki.stock.slots import SegmentSlot
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,7 +19,7 @@ class Linked:
     """A switch's program, and where each segment is in it, by the segment's name."""
 
     program: p4.Program
-    segments: Mapping[str, Slot]
+    segments: Mapping[str, SegmentSlot]
 
     def dump(self) -> bytes:
         """Return the JSON that BMv2 loads."""
@@ -39,9 +39,10 @@ def link(segments: Mapping[str, p4.Program]) -> Linked:
     """
     for name, segment in segments.items():
         require_linkable(name, segment)
-    memory = Memory(base.FIRST_FREE_WORD)
+    memory = RegionAllocator(base.FIRST_FREE_WORD)
     slots = {
-        name: Slot.of(Names(number, each), memory) for number, (name, each) in enumerate(segments.items(), 1)
+        name: SegmentSlot.of(Names(number, each), memory)
+        for number, (name, each) in enumerate(segments.items(), 1)
     }
     parts = [slot.names for slot in slots.values()]
     embedded = {slot.number: Embedding(slot) for slot in slots.values()}

@@ -27,7 +27,7 @@ _NOWHERE = 0
 
 
 @dataclass(frozen=True, slots=True)
-class Region:
+class MemoryRegion:
     """An array in memory. Its methods for programs do nothing where the index is out of range."""
 
     first_word: int
@@ -98,14 +98,14 @@ class Region:
         ]
 
 
-class Memory:
+class RegionAllocator:
     """Hands out regions, one after the other."""
 
     def __init__(self, first_word: int = _NOWHERE + 1) -> None:
         self.end = first_word
 
-    def take(self, bits: int, size: int) -> Region:
-        region = Region(self.end, bits, size)
+    def take(self, bits: int, size: int) -> MemoryRegion:
+        region = MemoryRegion(self.end, bits, size)
         self.end = region.words().stop
         return region
 

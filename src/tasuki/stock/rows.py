@@ -27,7 +27,7 @@ RowKey = tuple[tuple[p4.Match, ...], int] | None
 """A row's match and priority, or None for the default action."""
 
 
-class Row(NamedTuple):
+class StockRow(NamedTuple):
     """Of two rows with one priority the lower `order` wins. `cell` is its `state_id`, if it is counted."""
 
     calls: tuple[p4.Call, ...]
@@ -62,7 +62,7 @@ class Numbers:
         self._free[count].append(first)
 
 
-class Room:
+class TableRoom:
     """What all the replicas of one table share."""
 
     def __init__(self, table: LinkedTable) -> None:
@@ -78,11 +78,11 @@ class Room:
 
 
 @dataclass(frozen=True, slots=True)
-class _Held:
+class _HeldRow:
     """A row of `find`. One that `is_relabelled` has left its calls and its counter to a later one."""
 
     key: RowKey
-    row: Row
+    row: StockRow
     first_call: int
     cell: int
     label: int
@@ -92,18 +92,19 @@ class _Held:
 
 
 class TableRows:
-    """One replica of one table. `counted` has the `Row.cell` that each cell of the table's counts is for.
+    """One replica of one table.
 
-    A *label* is a row's priority on the switch. BMv2 does not define which of two equal ones wins, so where
-    rows may overlap each has its own.
+    `counted` has the `StockRow.cell` that each cell of the table's counts is for. A *label* is a row's
+    priority on the switch. BMv2 does not define which of two equal ones wins, so where rows may overlap each
+    has its own.
     """
 
-    def __init__(self, room: Room, replica: int) -> None:
+    def __init__(self, room: TableRoom, replica: int) -> None:
         self.counted: dict[int, int] = {}
         self._room, self._table, self._replica = room, room.table, replica
         self._is_ranked = room.table.source.has_priorities or bool(room.table.source.const_entries)
-        self._live: dict[RowKey, _Held] = {}
-        self._ended: list[_Held] = []
+        self._live: dict[RowKey, _HeldRow] = {}
+        self._ended: list[_HeldRow] = []
         self._labels: SortedDict = SortedDict()
 
     def key_of(self, match: Iterable[p4.Match], priority: int) -> RowKey:
@@ -116,26 +117,26 @@ class TableRows:
                 parts.append(p4.Masked(part.value, part.mask & ones))
         return tuple(parts), priority
 
-    def first_rows(self, held: p4.TableEntries) -> dict[RowKey, Row | None]:
+    def first_rows(self, held: p4.TableEntries) -> dict[RowKey, StockRow | None]:
         """Return the changes that give an empty replica these entries."""
         source = self._table.source
-        changes: dict[RowKey, Row | None] = {None: Row((held.default,))} if held.default else {}
+        changes: dict[RowKey, StockRow | None] = {None: StockRow((held.default,))} if held.default else {}
         for place, entry in enumerate(source.const_entries or held.rows):
             cell = (
                 p4.state_id(entry.match, entry.priority, source.key_changes) if self._table.counts else None
             )
             key = self.key_of(entry.match, 0 if source.const_entries else entry.priority)
-            changes.setdefault(key, Row(entry.calls, held.orders[place] if held.orders else place, cell))
+            changes.setdefault(key, StockRow(entry.calls, held.orders[place] if held.orders else place, cell))
         return changes
 
-    def require_room(self, changes: Mapping[RowKey, Row | None]) -> None:
+    def require_room(self, changes: Mapping[RowKey, StockRow | None]) -> None:
         """Raise `InputError` unless `apply` is sure to find room."""
         calls = sum(len(row.calls) for row in changes.values() if row)
         is_tight = self._is_ranked and self._labelled(changes) is None
         replaced = len(self._live) if is_tight else len(changes.keys() & self._live.keys())
         self._room.require(len(changes) + replaced * (1 + is_tight), calls)
 
-    def apply(self, revision: int, changes: Mapping[RowKey, Row | None]) -> Updates:
+    def apply(self, revision: int, changes: Mapping[RowKey, StockRow | None]) -> Updates:
         """Put rows in force from a revision on, which must be later than any before. None deletes a row."""
         updates, labels = Updates(), self._labelled(changes) if self._is_ranked else SortedDict()
         for key in changes.keys() & self._live.keys():
@@ -167,7 +168,7 @@ class TableRows:
 
     # Labels
 
-    def _labelled(self, changes: Mapping[RowKey, Row | None]) -> SortedDict | None:
+    def _labelled(self, changes: Mapping[RowKey, StockRow | None]) -> SortedDict | None:
         """Return the labels after some changes, or None if a new row has no gap between its neighbours."""
         if not self._labels:
             return self._spread(changes)
@@ -190,7 +191,7 @@ class TableRows:
                 )
         return labels
 
-    def _spread(self, changes: Mapping[RowKey, Row | None]) -> SortedDict:
+    def _spread(self, changes: Mapping[RowKey, StockRow | None]) -> SortedDict:
         staying = {key: held.row for key, held in self._live.items()}
         ranks = sorted(_ranks({**staying, **changes}))
         gap = (_HIGHEST - _LOWEST) // (len(ranks) + 1)
@@ -198,7 +199,7 @@ class TableRows:
 
     # Rows
 
-    def _new(self, key: RowKey, row: Row, revision: int, updates: Updates) -> _Held:
+    def _new(self, key: RowKey, row: StockRow, revision: int, updates: Updates) -> _HeldRow:
         if key is None:
             label = _OF_A_DEFAULT
         elif self._is_ranked:
@@ -206,24 +207,24 @@ class TableRows:
         else:
             label = _LOWEST + sum(part.mask.bit_count() for part in key[0] if isinstance(part, p4.Masked))
         first_call = self._room.calls.take(len(row.calls)) if row.calls else tables.NO_CALL
-        held = _Held(key, row, first_call, tables.NO_CELL, label, revision)
+        held = _HeldRow(key, row, first_call, tables.NO_CELL, label, revision)
         if row.cell is not None:
             held = replace(held, cell=self._room.cells.take())
             self.counted[held.cell] = row.cell
         updates.inserts += self._calls_of(held)
         return held
 
-    def _begin(self, held: _Held, updates: Updates) -> None:
+    def _begin(self, held: _HeldRow, updates: Updates) -> None:
         self._live[held.key] = held
         self._room.rows += 1
         updates.inserts.append(self._found_by(held))
 
-    def _end(self, held: _Held, revision: int, updates: Updates) -> None:
+    def _end(self, held: _HeldRow, revision: int, updates: Updates) -> None:
         self._ended.append(ended := replace(held, last=revision - 1))
         updates.inserts.append(self._found_by(ended))
         updates.deletes.append(self._found_by(held))
 
-    def _delete(self, gone: list[_Held]) -> Updates:
+    def _delete(self, gone: list[_HeldRow]) -> Updates:
         updates = Updates(deletes=list(map(self._found_by, gone)))
         self._room.rows -= len(gone)
         for held in (each for each in gone if not each.is_relabelled):
@@ -234,7 +235,7 @@ class TableRows:
                 self._room.cells.give_back(held.cell)
         return updates
 
-    def _found_by(self, held: _Held) -> tuple[str, p4.Entry]:
+    def _found_by(self, held: _HeldRow) -> tuple[str, p4.Entry]:
         keys, calls = zip(self._table.source.keys, self._table.key_bits, strict=True), held.row.calls
         anything = (
             p4.Range(0, (1 << bits) - 1) if key.kind == "range" else p4.Masked(0, 0) for key, bits in keys
@@ -247,15 +248,15 @@ class TableRows:
         found = self._table.found(held.first_call, len(calls), held.cell, hit=bool(held.key and calls))
         return self._table.name, p4.Entry(match, (found,), held.label)
 
-    def _calls_of(self, held: _Held) -> Iterator[tuple[str, p4.Entry]]:
+    def _calls_of(self, held: _HeldRow) -> Iterator[tuple[str, p4.Entry]]:
         for number, call in enumerate(held.row.calls, held.first_call):
             renamed = p4.Call(action_name(self._table.name, call.action), call.arguments)
             yield self._table.calls_name, p4.Entry((p4.Masked(number, _ONES),), (renamed,))
 
 
-def _rank(key: RowKey, row: Row) -> tuple[int, int]:
+def _rank(key: RowKey, row: StockRow) -> tuple[int, int]:
     return key[1] if key else 0, -row.order
 
 
-def _ranks(rows: Mapping[RowKey, Row | None]) -> list[tuple[int, int]]:
+def _ranks(rows: Mapping[RowKey, StockRow | None]) -> list[tuple[int, int]]:
     return [_rank(key, row) for key, row in rows.items() if key and row is not None]

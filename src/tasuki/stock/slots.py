@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tasuki import p4
-from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, Memory, Region, padded_bits
+from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, MemoryRegion, RegionAllocator, padded_bits
 from tasuki.stock.renaming import Names
 from tasuki.stock.tables import LinkedTable, is_fixed, most_rows
 
@@ -13,17 +13,17 @@ from tasuki.stock.tables import LinkedTable, is_fixed, most_rows
 class Ring(NamedTuple):
     """`made` counts the digests in one cell. Digest n is in cell n of `records`, modulo their size."""
 
-    made: Region
-    records: Region
+    made: MemoryRegion
+    records: MemoryRegion
 
 
 @dataclass(frozen=True, slots=True)
-class Slot:
+class SegmentSlot:
     """All is by the segment's own names. `arrays` has its registers and counters."""
 
     names: Names
     tables: Mapping[str, LinkedTable]
-    arrays: Mapping[str, Region]
+    arrays: Mapping[str, MemoryRegion]
     digests: Mapping[str, Ring]
 
     @property
@@ -31,7 +31,7 @@ class Slot:
         return self.names.slot
 
     @classmethod
-    def of(cls, names: Names, memory: Memory) -> "Slot":
+    def of(cls, names: Names, memory: RegionAllocator) -> "SegmentSlot":
         segment, tables = names.segment, {}
         for name, table in segment.tables().items():
             if not is_fixed(table):

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.stock import base
-from tasuki.stock.memory import Region
+from tasuki.stock.memory import MemoryRegion
 
 NO_CALL, NO_CELL = 0, (1 << base.NUMBER_BITS) - 1
 """Without a call, the program's own default action runs."""
@@ -45,7 +45,7 @@ class LinkedTable:
     name: str
     source: p4.Table
     key_bits: tuple[int, ...]
-    counts: Region | None
+    counts: MemoryRegion | None
 
     @property
     def calls_name(self) -> str:

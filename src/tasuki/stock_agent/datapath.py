@@ -28,13 +28,13 @@ import structlog
 from tasuki.emulator.datapath import Upcall, frames
 from tasuki.emulator.datapath.interface import SwitchDatapath
 from tasuki.errors import InputError
-from tasuki.forwarding import TICK_S, Batch, Message
+from tasuki.forwarding import TICK_S, Message, PacketBatch
 from tasuki.forwarding.machine.outboxes import PlainOutboxes
 from tasuki.forwarding.messages import Bind, InBand, LeaseProbe, Ping, Pong, Rebind
 from tasuki.forwarding.packets import split_records
-from tasuki.stock import HEADER_BYTES, Kind, LinkHeader, Order
+from tasuki.stock import HEADER_BYTES, FrameKind, LinkHeader, SwitchOrder
 from tasuki.stock_agent.loop import StockLoop
-from tasuki.stock_agent.switch import Switch
+from tasuki.stock_agent.switch import DrivenSwitch
 
 _COUNT_EVERY_S = 0.25
 _LONGEST_PROBE_GAP_S = 0.4
@@ -55,7 +55,7 @@ log = structlog.get_logger()
 
 
 @dataclass(slots=True)
-class _Session:
+class _SocketSession:
     socket: int
     unread: bytearray = field(default_factory=bytearray)
     unsent: bytearray = field(default_factory=bytearray)
@@ -89,7 +89,7 @@ class _Session:
 
 
 class _SmallPieces(PlainOutboxes):
-    def put_packets(self, link: int, batch: Batch, /) -> None:
+    def put_packets(self, link: int, batch: PacketBatch, /) -> None:
         for piece in batch.pieces(self._loop, _BYTES_IN_A_TURN):
             super().put_packets(link, piece)
 
@@ -97,12 +97,12 @@ class _SmallPieces(PlainOutboxes):
 class StockDatapath(SwitchDatapath):
     """A link's speed is whatever the lab gives it."""
 
-    def __init__(self, switch: Switch, loop: StockLoop, bell: int, fence_s: float) -> None:
+    def __init__(self, switch: DrivenSwitch, loop: StockLoop, bell: int, fence_s: float) -> None:
         self._switch, self._loop, self._bell, self._fence_s = switch, loop, bell, fence_s
         self.outboxes = _SmallPieces(loop)
         loop.backlogged_links = self.outboxes.waiting
         self._events = asyncio.get_running_loop()
-        self._sessions: dict[int, _Session] = {}
+        self._sessions: dict[int, _SocketSession] = {}
         self._watched: set[int] = set()
         self._upcalls: list[tuple[int, int, bytes]] = []
         self._marker = secrets.randbelow(_MARKERS)
@@ -174,7 +174,7 @@ class StockDatapath(SwitchDatapath):
             self._loop.settle()
         self._discard_arrivals(link)
         if socket >= 0:
-            self._sessions[link] = _Session(socket)
+            self._sessions[link] = _SocketSession(socket)
             self._sockets.register(socket, select.EPOLLIN)
             self._loop.set_usable(link, True)
 
@@ -224,15 +224,17 @@ class StockDatapath(SwitchDatapath):
                 session.emptied_s = time.monotonic()
             elif credit_bytes:
                 self._ring()
-            if any(isinstance(item, Batch) for item in items):
+            if any(isinstance(item, PacketBatch) for item in items):
                 self._loop.busy_links.add(link)
                 has_sent = True
         return has_sent
 
-    def _write_to_a_switch(self, link: int, session: _Session, items: list[Batch | Message]) -> None:
+    def _write_to_a_switch(
+        self, link: int, session: _SocketSession, items: list[PacketBatch | Message]
+    ) -> None:
         is_marked = False
         for item in items:
-            if isinstance(item, Batch):
+            if isinstance(item, PacketBatch):
                 for _, frame in split_records(item.records):
                     self._switch.inject(LinkHeader.of(frame), frame[HEADER_BYTES:])
                 is_marked = False
@@ -247,14 +249,16 @@ class StockDatapath(SwitchDatapath):
             self._probe(link, session)
             self._send(session)
 
-    def _probe(self, link: int, session: _Session) -> None:
+    def _probe(self, link: int, session: _SocketSession) -> None:
         session.probed_s = session.probed_s or time.monotonic()
         if (port := self._loop.ports.get(link)) is None:
             session.unsent += frames.PROBE_FRAME
             return
         session.probe_again_s = min(session.probe_again_s, time.monotonic() + session.probe_gap_s)
         self._marker = session.last_probe = (self._marker + 1) % _MARKERS
-        self._switch.order(LinkHeader(revision=self._marker, kind=Kind.MARKER, order=Order.SEND, port=port))
+        self._switch.order(
+            LinkHeader(revision=self._marker, kind=FrameKind.MARKER, order=SwitchOrder.SEND, port=port)
+        )
         session.unsent += frames.HEADER.pack(frames.PROBE, _NUMBER_BYTES) + self._marker.to_bytes(
             _NUMBER_BYTES
         )
@@ -264,7 +268,7 @@ class StockDatapath(SwitchDatapath):
     def _ring(self) -> None:
         os.eventfd_write(self._bell, 1)
 
-    def _read(self, session: _Session) -> None:
+    def _read(self, session: _SocketSession) -> None:
         try:
             data = os.read(session.socket, _MOST_READ_BYTES)
         except BlockingIOError:
@@ -275,7 +279,7 @@ class StockDatapath(SwitchDatapath):
         session.read_bytes += len(data)
         session.has_ended |= not data
 
-    def _send(self, session: _Session) -> None:
+    def _send(self, session: _SocketSession) -> None:
         """A session that has died is found so when it is read."""
         with contextlib.suppress(OSError):
             size_bytes = os.write(session.socket, session.unsent) if session.unsent else 0
@@ -287,7 +291,7 @@ class StockDatapath(SwitchDatapath):
 
     # What neighbours send
 
-    def _serve(self, link: int, session: _Session) -> bool:
+    def _serve(self, link: int, session: _SocketSession) -> bool:
         """Go as far as the session can. Say whether it waits for the machine to handle a message."""
         has_message, is_cabled = False, link in self._loop.ports
         self._take_arrivals(link, session)
@@ -313,17 +317,19 @@ class StockDatapath(SwitchDatapath):
                 has_message = True
         return has_message
 
-    def _take_arrivals(self, link: int, session: _Session) -> None:
+    def _take_arrivals(self, link: int, session: _SocketSession) -> None:
         arrivals = self._loop.arrivals[link]
-        while arrivals and (arrivals[0][0].kind != Kind.DATA or self._loop.expects(link, arrivals[0][0])):
-            if arrivals[0][0].kind == Kind.MARKER:
+        while arrivals and (
+            arrivals[0][0].kind != FrameKind.DATA or self._loop.expects(link, arrivals[0][0])
+        ):
+            if arrivals[0][0].kind == FrameKind.MARKER:
                 session.last_marker, session.missed_markers = arrivals[0][0].revision, 0
             self._loop.take_arrival(link)
 
-    def _await(self, link: int, session: _Session, marker: int) -> bool:
+    def _await(self, link: int, session: _SocketSession, marker: int) -> bool:
         """Say whether a marker has come. A packet ahead of it that no rule expects by now is dropped."""
         while not session.has_seen(marker) and self._loop.arrivals[link]:
-            if self._loop.arrivals[link][0][0].kind == Kind.DATA:
+            if self._loop.arrivals[link][0][0].kind == FrameKind.DATA:
                 self._loop.take_arrival(link)
             self._take_arrivals(link, session)
         if session.has_seen(marker):
@@ -336,7 +342,7 @@ class StockDatapath(SwitchDatapath):
         while self._loop.arrivals[link]:
             self._loop.take_arrival(link, is_discarded=True)
 
-    def _hear(self, link: int, session: _Session, *, is_answer: bool) -> None:
+    def _hear(self, link: int, session: _SocketSession, *, is_answer: bool) -> None:
         """Until the last probe `is_answer`ed, its marker may be lost, and the messages behind it held up."""
         if session.probed_s:
             waited_s = time.monotonic() - session.probed_s
@@ -379,7 +385,7 @@ class StockDatapath(SwitchDatapath):
             session.probe_again_s = math.inf
             self.probe(link)
 
-    def _end_if_cut(self, link: int, session: _Session, now_s: float) -> None:
+    def _end_if_cut(self, link: int, session: _SocketSession, now_s: float) -> None:
         has_more = session.read_bytes > session.read_bytes_at_tick
         session.read_bytes_at_tick = session.read_bytes
         if session.awaited_since_s is None or not has_more:

@@ -14,7 +14,7 @@ from tasuki import p4, stock
 from tasuki.emulator import engine, run_switch
 from tasuki.emulator.datapath import Datapath
 from tasuki.emulator.device import Device
-from tasuki.emulator.device.tables import FittingPipeline, Tables
+from tasuki.emulator.device.tables import DeviceTables, FittingPipeline
 from tasuki.emulator.device.worker import in_worker
 from tasuki.emulator.engine.kept_counters import CounterMemory
 from tasuki.emulator.node import Node
@@ -25,11 +25,11 @@ from tasuki.forwarding import Binding, NodeRoutes
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.stock_agent.datapath import StockDatapath
 from tasuki.stock_agent.loop import StockLoop
-from tasuki.stock_agent.replicas import Replica, Runner
-from tasuki.stock_agent.segments import Segment
-from tasuki.stock_agent.switch import Switch
+from tasuki.stock_agent.replicas import StockReplica, StockRunner
+from tasuki.stock_agent.segments import StockSegment
+from tasuki.stock_agent.switch import DrivenSwitch
 from tasuki.wire.directory import Directory
-from tasuki.wire.p4runtime.externs import BankKey, Change, unpack
+from tasuki.wire.p4runtime.externs import BankKey, NodeChange, unpack
 from tasuki.wire.process_probe import SWITCH_PID_FILE
 
 log = structlog.get_logger()
@@ -38,7 +38,7 @@ log = structlog.get_logger()
 def run_agent(name: str, fabric: Fabric, directory: Directory, **options: Any) -> None:
     """Run an agent, with the options of `run_switch`. It waits for its switch, and empties it."""
     where, bell = cast(StockSwitch, fabric.switches[name].stock), os.eventfd(0, os.EFD_NONBLOCK)
-    switch = Switch(where, partial(os.eventfd_write, bell, 1), _give_up)
+    switch = DrivenSwitch(where, partial(os.eventfd_write, bell, 1), _give_up)
     if disk := options.get("disk"):
         with suppress(OSError):  # Without the file, a late switch is only given less time.
             disk.mkdir(parents=True, exist_ok=True)
@@ -55,7 +55,7 @@ class AgentNode(Node):
     """It logs no register on its disk, since the log would lack the last writes and nobody could tell."""
 
     def __init__(
-        self, switch: Switch, bell: int, name: str, fabric: Fabric, *more: Any, **options: Any
+        self, switch: DrivenSwitch, bell: int, name: str, fabric: Fabric, *more: Any, **options: Any
     ) -> None:
         self.packet_loop = loop = StockLoop(fabric.metadata_budget_bytes, switch)
         datapath = StockDatapath(switch, loop, bell, options["fence_s"])
@@ -98,13 +98,13 @@ class AgentDevice(Device):
 
     node: AgentNode
 
-    def __init__(self, switch: Switch, bell: int, *arguments: Any, **options: Any) -> None:
+    def __init__(self, switch: DrivenSwitch, bell: int, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options, new_node=partial(AgentNode, switch, bell))
         self._switch = switch
-        self._segments: dict[str, Segment] = {}
+        self._segments: dict[str, StockSegment] = {}
         self._numbers = itertools.count(1)
-        self._coming: dict[Binding, Replica] = {}
-        self._twins: dict[engine.Replica, Replica] = {}
+        self._coming: dict[Binding, StockReplica] = {}
+        self._twins: dict[engine.Replica, StockReplica] = {}
 
     def counting(self, segment: str) -> engine.RunningSegment:
         running = super().counting(segment)
@@ -116,7 +116,7 @@ class AgentDevice(Device):
         super()._empty()
         self._segments, self._coming, self._twins = {}, {}, {}
 
-    def _compile(self, fitting: FittingPipeline) -> Tables:
+    def _compile(self, fitting: FittingPipeline) -> DeviceTables:
         tables = super()._compile(fitting)
         linked = stock.link({name: p4.load_segment(program) for name, program in fitting.programs.items()})
         try:
@@ -125,11 +125,11 @@ class AgentDevice(Device):
             self.node.packet_loop.begin_pipeline()
         slots = linked.segments.items()
         self._segments = {
-            name: Segment(self._switch, slot, tables.segments[name].engine) for name, slot in slots
+            name: StockSegment(self._switch, slot, tables.segments[name].engine) for name, slot in slots
         }
         return tables
 
-    async def _tables_after(self, change: Change) -> Tables:
+    async def _tables_after(self, change: NodeChange) -> DeviceTables:
         """Also write the rows of the change's new replicas, and delete those of earlier changes' old ones."""
         tables = await super()._tables_after(change)
         self._unload_unused()
@@ -145,7 +145,7 @@ class AgentDevice(Device):
                 tables.banks[BankKey(binding.segment, binding.bank)],
             )
             entries = await in_worker(load_bank, bank.entries, segment.slot.names.segment)
-            self._coming[binding] = Replica(
+            self._coming[binding] = StockReplica(
                 self._switch, segment, next(self._numbers), entries, self._publish
             )
             for _ in self._coming[binding].load():
@@ -158,7 +158,7 @@ class AgentDevice(Device):
             for number, routes in self.routes.items()
             for each in routes.bindings
         )
-        in_use = {cast(Runner, runner).replica for runner in runners if runner}
+        in_use = {cast(StockRunner, runner).replica for runner in runners if runner}
         unused = [*self._coming.values(), *(each for each in self._twins.values() if each not in in_use)]
         self._coming, self._twins = {}, {twin: each for twin, each in self._twins.items() if each in in_use}
         for replica in unused:
@@ -173,8 +173,8 @@ class AgentDevice(Device):
         if twin.replica not in self._twins:
             self._twins[twin.replica] = replica = self._coming.pop(binding)
             replica.attach(twin.replica, self.tables.segments[binding.segment].engine.image.formats)
-        return Runner(self._twins[twin.replica], twin, binding.counter_epoch)
+        return StockRunner(self._twins[twin.replica], twin, binding.counter_epoch)
 
-    def _publish(self, replica: Replica) -> None:
+    def _publish(self, replica: StockReplica) -> None:
         with self.node.exclusive():
             self.node.packet_loop.publish(replica)

@@ -23,13 +23,13 @@ from finsy.proto import p4r
 from tasuki import p4
 from tasuki.emulator import engine
 from tasuki.forwarding import NO_DEPLOYMENT, NodeRoutes, packets
-from tasuki.forwarding.loop import PacketLoop, _Packet
+from tasuki.forwarding.loop import PacketLoop, _LoopPacket
 from tasuki.forwarding.packets import (
     EXCESS,
     GATE_OUTLETS,
     RELEASED,
     REVISIONS,
-    Event,
+    PacketEvent,
     Records,
     Rule,
     drop_after_segment,
@@ -37,15 +37,15 @@ from tasuki.forwarding.packets import (
     split_origins,
     split_records,
 )
-from tasuki.stock import Kind, LinkHeader, Order, base
+from tasuki.stock import FrameKind, LinkHeader, SwitchOrder, base
 from tasuki.stock.base import COUNTS, EntryWord
 from tasuki.stock.frame import GENERATIONS
 from tasuki.stock.rows import Numbers
-from tasuki.stock_agent.replicas import Replica, Runner
-from tasuki.stock_agent.segments import Image, Segment
-from tasuki.stock_agent.switch import Switch, TableRow
+from tasuki.stock_agent.replicas import StockReplica, StockRunner
+from tasuki.stock_agent.segments import Image, StockSegment
+from tasuki.stock_agent.switch import DrivenSwitch, TableRow
 
-_DROPS = range(Event.PROGRAM, Event.REPLICATED)
+_DROPS = range(PacketEvent.PROGRAM, PacketEvent.REPLICATED)
 
 
 class _Way(NamedTuple):
@@ -54,7 +54,7 @@ class _Way(NamedTuple):
 
 
 @dataclass(slots=True)
-class _Entry:
+class _SwitchEntry:
     """An entry on the switch. `rule` is the last that ran or forwarded, and `word` lists no source."""
 
     rule: Rule
@@ -65,8 +65,8 @@ class _Entry:
     """By event, its cell of `COUNTS`."""
 
     @property
-    def runner(self) -> Runner | None:
-        return cast(Runner | None, self.rule.runner)
+    def runner(self) -> StockRunner | None:
+        return cast(StockRunner | None, self.rule.runner)
 
 
 class StockLoop(PacketLoop):
@@ -76,7 +76,7 @@ class StockLoop(PacketLoop):
     whenever there are new counts or outputs. `busy_links` gets each link that the switch has sent packets on.
     """
 
-    def __init__(self, budget_bytes: int, switch: Switch) -> None:
+    def __init__(self, budget_bytes: int, switch: DrivenSwitch) -> None:
         super().__init__(budget_bytes, time.monotonic)
         self.ports: dict[int, int] = {}
         self.arrivals: defaultdict[int, deque[tuple[LinkHeader, bytes]]] = defaultdict(deque)
@@ -88,11 +88,11 @@ class StockLoop(PacketLoop):
         self._deployments: dict[int, str] = {}
         self._usable: set[int] = set()
         self._silent: set[int] = set()
-        self._entries: dict[int, _Entry] = {}
+        self._entries: dict[int, _SwitchEntry] = {}
         self._changed: set[int] = set()
         self._to_open: set[int] = set()
         self._waiting_runners: set[int] = set()  # By `id`.
-        self._lent: dict[tuple[Segment, str], engine.Cells] = {}
+        self._lent: dict[tuple[StockSegment, str], engine.Cells] = {}
         self._parked: Counter[int] = Counter()
         self._are_counts_due = False
         self.begin_pipeline()
@@ -127,13 +127,13 @@ class StockLoop(PacketLoop):
                     self._set(tag, entry, frozenset())
                     self._to_open.add(tag)
                     self._lent[entry.runner.replica.segment, name] = cells
-                    self._counts[tag, Event.RAN] += 1
+                    self._counts[tag, PacketEvent.RAN] += 1
         for (segment, name), own in self._lent.items():
             if own is cells:
                 self._flush()
                 segment.fetch_cells(name, cells)
 
-    def publish(self, replica: Replica) -> None:
+    def publish(self, replica: StockReplica) -> None:
         """Put a replica's floor and its runners' stamps in force."""
         tags = [
             tag for tag, entry in self._entries.items() if entry.runner and entry.runner.replica is replica
@@ -144,7 +144,7 @@ class StockLoop(PacketLoop):
             self._flush()
 
     @property
-    def running_segments(self) -> set[Segment]:
+    def running_segments(self) -> set[StockSegment]:
         return {entry.runner.replica.segment for entry in self._entries.values() if entry.runner}
 
     # From the machine
@@ -171,7 +171,9 @@ class StockLoop(PacketLoop):
         counts = super().take_counts()
         for tag, event, count in counts:
             if event in _DROPS:
-                self.kept.add(self._deployments.get(tag, NO_DEPLOYMENT), Event(event).name.lower(), count)
+                self.kept.add(
+                    self._deployments.get(tag, NO_DEPLOYMENT), PacketEvent(event).name.lower(), count
+                )
         return counts
 
     def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes:
@@ -183,7 +185,7 @@ class StockLoop(PacketLoop):
             split_records(records), split_origins(origins), strict=True
         ):
             header = LinkHeader(
-                self._generation(own), tag & ~EXCESS, revision, order=Order.SEND, port=self.ports[link]
+                self._generation(own), tag & ~EXCESS, revision, order=SwitchOrder.SEND, port=self.ports[link]
             )
             framed.append(record(tag, header.pack() + frame))
         return b"".join(framed)
@@ -217,11 +219,11 @@ class StockLoop(PacketLoop):
         links = {port: link for link, port in self.ports.items()} if self._switch.frames else {}
         for _ in range(len(self._switch.frames)):
             header, body = self._switch.frames.popleft()
-            if header.order == Order.RAN:
+            if header.order == SwitchOrder.RAN:
                 self._leave_the_switch(header, body)
             elif header.port in links:
                 self.arrivals[links[header.port]].append((header, body))
-            if header.order == Order.UNRUN and header.kind == Kind.DATA:
+            if header.order == SwitchOrder.UNRUN and header.kind == FrameKind.DATA:
                 self._serials[header.tag] = header.note
                 self._parked[header.tag] += header.port in links
                 self._to_open.add(header.tag)
@@ -238,21 +240,21 @@ class StockLoop(PacketLoop):
     def take_arrival(self, link: int, *, is_discarded: bool = False) -> None:
         """Pass the first of a link's `arrivals` through the loop, unless it is a marker."""
         header, body = self.arrivals[link].popleft()
-        if header.kind != Kind.DATA:
+        if header.kind != FrameKind.DATA:
             return
         self._parked[header.tag] -= 1
         if not is_discarded:
             self._follow_rules()
             tag = header.tag if self.expects(link, header) else packets.NO_TAG
-            self._arrive(link, tag, _Packet(body, 0, header.revision))
+            self._arrive(link, tag, _LoopPacket(body, 0, header.revision))
             self.has_moved = True
 
     def fetch_counts(self) -> None:
         for cell, before, after in self._image.changes(COUNTS, self._cells.end) if self._counted else ():
             tag, event = self._counted[cell]
             self._counts[tag, event] += after - before
-            if event >= Event.DEPARTED:
-                self.busy_links.add(event - Event.DEPARTED)
+            if event >= PacketEvent.DEPARTED:
+                self.busy_links.add(event - PacketEvent.DEPARTED)
             self.has_moved = True
 
     def end_turn(self) -> None:
@@ -270,12 +272,12 @@ class StockLoop(PacketLoop):
                 self.settle()
             if not (self.outlets or self._parked[tag]):
                 self._set_ways(tag, entry, ways)
-                self._set(tag, entry, rule.sources & self._usable, Order.OPEN)
+                self._set(tag, entry, rule.sources & self._usable, SwitchOrder.OPEN)
                 self._to_open.remove(tag)
 
     # Packets
 
-    def _is_in_order(self, rule: Rule, packet: _Packet) -> bool:
+    def _is_in_order(self, rule: Rule, packet: _LoopPacket) -> bool:
         return True
 
     def _is_out_of_time(self, runner: int, link: int) -> bool:
@@ -283,7 +285,7 @@ class StockLoop(PacketLoop):
             self._deferred.add(runner)
         return super()._is_out_of_time(runner, link)
 
-    def _run(self, tag: int, rule: Rule, runner: packets.Runner, packet: _Packet) -> None:
+    def _run(self, tag: int, rule: Rule, runner: packets.SegmentRunner, packet: _LoopPacket) -> None:
         self._take_back_cells()
         self._switch.inject(LinkHeader(self._generation(tag), tag, packet.revision % REVISIONS), packet.frame)
 
@@ -296,7 +298,7 @@ class StockLoop(PacketLoop):
         if rule.runner and (drop := drop_after_segment(port, frame, rule.exits)):
             self._counts[tag, drop] += 1
         else:
-            self._leave(tag, port, rule.exits.get(port), _Packet(frame, 0, header.revision))
+            self._leave(tag, port, rule.exits.get(port), _LoopPacket(frame, 0, header.revision))
         self.has_moved = True
 
     def _generation(self, tag: int) -> int:
@@ -331,15 +333,15 @@ class StockLoop(PacketLoop):
                 )
             return
         if entry is None:
-            if rule.runner and not self._start(cast(Runner, rule.runner)):
+            if rule.runner and not self._start(cast(StockRunner, rule.runner)):
                 self._waiting_runners.add(id(rule.runner))
                 self._changed.add(tag)
                 return
-            entry = self._entries[tag] = _Entry(rule, ways={} if self._meets_a_backlog(ways) else ways)
+            entry = self._entries[tag] = _SwitchEntry(rule, ways={} if self._meets_a_backlog(ways) else ways)
             inserts += (self._departure(tag, entry, group, way) for group, way in entry.ways.items())
         entry.rule = rule
         for link in rule.sources & self.ports.keys():
-            if Event.ARRIVED + link not in entry.cells:
+            if PacketEvent.ARRIVED + link not in entry.cells:
                 inserts.append(self._arrival(tag, entry, link))
         # A group that goes by the agent does so until the agent has no packet of it.
         has_more = not ways.keys() <= entry.ways.keys()
@@ -347,7 +349,7 @@ class StockLoop(PacketLoop):
         self._set_ways(tag, entry, {group: way for group, way in ways.items() if group in entry.ways})
         self._to_open.add(tag)
 
-    def _start(self, runner: Runner) -> bool:
+    def _start(self, runner: StockRunner) -> bool:
         """Give the switch a runner's cells, unless an older generation still runs the segment on others."""
         segment = runner.replica.segment
         others = [
@@ -365,14 +367,16 @@ class StockLoop(PacketLoop):
 
     def _close(self, tags: list[int]) -> None:
         for tag in tags:
-            self._switch.order(LinkHeader(tag=tag, order=Order.SET), EntryWord().pack())
+            self._switch.order(LinkHeader(tag=tag, order=SwitchOrder.SET), EntryWord().pack())
         self._flush()
         self.fetch_counts()
         closed, deletes = {tag: self._entries.pop(tag) for tag in tags}, list[TableRow]()
         for tag, entry in closed.items():
             deletes += (self._departure(tag, entry, group, way) for group, way in entry.ways.items())
             deletes += (
-                self._arrival(tag, entry, link) for link in self.ports if Event.ARRIVED + link in entry.cells
+                self._arrival(tag, entry, link)
+                for link in self.ports
+                if PacketEvent.ARRIVED + link in entry.cells
             )
             for cell in entry.cells.values():
                 self._cells.give_back(cell)
@@ -384,13 +388,13 @@ class StockLoop(PacketLoop):
                 self._take_back_cells()
                 self._fetch_state(runner, tag)
 
-    def _fetch_state(self, runner: Runner, tag: int) -> None:
+    def _fetch_state(self, runner: StockRunner, tag: int) -> None:
         segment = runner.replica.segment
         for name, cells in runner.registers.items():
             segment.fetch_cells(name, cells)
         segment.fetch_counts()
         segment.fetch_digests()
-        self._counts[tag, Event.RAN] += 1
+        self._counts[tag, PacketEvent.RAN] += 1
 
     def _take_back_cells(self) -> None:
         while self._lent:
@@ -411,8 +415,10 @@ class StockLoop(PacketLoop):
     def _may_send(self, link: int) -> bool:
         return link in self._usable and link not in self._silent
 
-    def _set(self, tag: int, entry: _Entry, sources: frozenset[int], order: Order = Order.SET) -> None:
-        word = EntryWord(0, self._generation(tag), drops=self._cell(tag, entry, Event.PROGRAM))
+    def _set(
+        self, tag: int, entry: _SwitchEntry, sources: frozenset[int], order: SwitchOrder = SwitchOrder.SET
+    ) -> None:
+        word = EntryWord(0, self._generation(tag), drops=self._cell(tag, entry, PacketEvent.PROGRAM))
         if runner := entry.runner:
             replica = runner.replica
             slot, stamp, floor = (
@@ -423,14 +429,14 @@ class StockLoop(PacketLoop):
             word = word._replace(
                 slot=slot, in_port=entry.rule.in_port, replica=replica.number, stamp=stamp, floor=floor
             )
-        if (word, sources) != (entry.word, entry.sources) or (order is Order.OPEN and sources):
+        if (word, sources) != (entry.word, entry.sources) or (order is SwitchOrder.OPEN and sources):
             entry.word, entry.sources = word, sources
             listed = word._replace(sources=sum(1 << self.ports[link] for link in sources))
             self._switch.order(
                 LinkHeader(tag=tag, order=order, note=self._serials.get(tag, 0)), listed.pack()
             )
 
-    def _set_ways(self, tag: int, entry: _Entry, ways: dict[int, _Way]) -> None:
+    def _set_ways(self, tag: int, entry: _SwitchEntry, ways: dict[int, _Way]) -> None:
         old, entry.ways = entry.ways, ways
         steps = (
             (p4r.Update.DELETE, {group: way for group, way in old.items() if group not in ways}),
@@ -440,17 +446,17 @@ class StockLoop(PacketLoop):
         for kind, own in steps:
             self._switch.write(kind, [self._departure(tag, entry, group, way) for group, way in own.items()])
 
-    def _arrival(self, tag: int, entry: _Entry, link: int) -> TableRow:
-        counting = p4.Call(base.COUNT, (self._cell(tag, entry, Event.ARRIVED + link),))
+    def _arrival(self, tag: int, entry: _SwitchEntry, link: int) -> TableRow:
+        counting = p4.Call(base.COUNT, (self._cell(tag, entry, PacketEvent.ARRIVED + link),))
         return base.ARRIVE, p4.Entry(_exactly(tag, self.ports[link]), (counting,))
 
-    def _departure(self, tag: int, entry: _Entry, group: int, way: _Way) -> TableRow:
+    def _departure(self, tag: int, entry: _SwitchEntry, group: int, way: _Way) -> TableRow:
         going = p4.Call(
-            base.GO, (self.ports[way.link], way.tag, self._cell(tag, entry, Event.DEPARTED + way.link))
+            base.GO, (self.ports[way.link], way.tag, self._cell(tag, entry, PacketEvent.DEPARTED + way.link))
         )
         return base.DEPART, p4.Entry(_exactly(tag, group), (going,))
 
-    def _cell(self, tag: int, entry: _Entry, event: int) -> int:
+    def _cell(self, tag: int, entry: _SwitchEntry, event: int) -> int:
         if event not in entry.cells:
             entry.cells[event] = cell = self._cells.take()
             self._counted[cell] = tag, event

@@ -10,17 +10,17 @@ from finsy.proto import p4r
 from tasuki import p4
 from tasuki.emulator import engine
 from tasuki.emulator.engine.row_format import RowFormat
-from tasuki.entries import Change, Kind, items
-from tasuki.forwarding.feeds import Record, choose_revision
-from tasuki.stock.rows import Row, RowKey, TableRows, Updates
-from tasuki.stock_agent.segments import Segment
-from tasuki.stock_agent.switch import Switch
+from tasuki.entries import ItemChange, ItemKind, items
+from tasuki.forwarding.feeds import FeedRecord, choose_revision
+from tasuki.stock.rows import RowKey, StockRow, TableRows, Updates
+from tasuki.stock_agent.segments import StockSegment
+from tasuki.stock_agent.switch import DrivenSwitch
 
 _ROWS_IN_A_STEP = 200
-_Changes = Mapping[str, Mapping[RowKey, Row | None]]
+_Changes = Mapping[str, Mapping[RowKey, StockRow | None]]
 
 
-class Replica:
+class StockReplica:
     """The switch's twin of an engine's replica, which it feeds too, since that numbers the counted rows.
 
     Its generators pause between writes. `on_publish` puts its floor and its
@@ -31,11 +31,11 @@ class Replica:
 
     def __init__(
         self,
-        switch: Switch,
-        segment: Segment,
+        switch: DrivenSwitch,
+        segment: StockSegment,
         number: int,
         entries: p4.Entries,
-        on_publish: Callable[["Replica"], None],
+        on_publish: Callable[["StockReplica"], None],
     ) -> None:
         self.segment, self.number = segment, number
         self.through = self.floor = 0
@@ -64,11 +64,11 @@ class Replica:
 
     # What a feed does
 
-    def apply(self, record: Record, /) -> Iterator[None]:
-        changes: dict[str, dict[RowKey, Row | None]] = {}
+    def apply(self, record: FeedRecord, /) -> Iterator[None]:
+        changes: dict[str, dict[RowKey, StockRow | None]] = {}
         for space, encoded in record.changes.items():
-            if space.kind in (Kind.ROW, Kind.DEFAULT) and space.name in self._rows:
-                decode = self._row if space.kind is Kind.ROW else self._default
+            if space.kind in (ItemKind.ROW, ItemKind.DEFAULT) and space.name in self._rows:
+                decode = self._row if space.kind is ItemKind.ROW else self._default
                 decoded = (decode(space.name, change) for change in items.decode_changes(encoded))
                 changes.setdefault(space.name, {}).update(filter(None, decoded))
         self._require_room(changes)
@@ -92,7 +92,7 @@ class Replica:
             pass
         self._find_counters()
 
-    def _row(self, table: str, change: Change) -> tuple[RowKey, Row | None] | None:
+    def _row(self, table: str, change: ItemChange) -> tuple[RowKey, StockRow | None] | None:
         """A key that this version cannot match is passed over, and calls that it lacks delete their row."""
         form, (priority, *numbers) = self._formats[table], items.numbers_in(change.key)
         if form.bounds(numbers) is None:
@@ -106,11 +106,11 @@ class Replica:
         if change.value is None or not (form.can_hold(calls) or (form.has_selector and not calls)):
             return key, None
         cell = p4.state_id(match, priority, form.key_changes) if form.has_counter else None
-        return key, Row(calls if form.has_selector else calls[:1], items.order_in(change.value), cell)
+        return key, StockRow(calls if form.has_selector else calls[:1], items.order_in(change.value), cell)
 
-    def _default(self, table: str, change: Change) -> tuple[RowKey, Row | None]:
+    def _default(self, table: str, change: ItemChange) -> tuple[RowKey, StockRow | None]:
         calls = items.calls_in(change.value) if change.value else ()
-        return None, Row(calls) if self._formats[table].can_hold(calls) else None
+        return None, StockRow(calls) if self._formats[table].can_hold(calls) else None
 
     def _require_room(self, changes: _Changes) -> None:
         for name, own in changes.items():
@@ -157,10 +157,10 @@ class Replica:
 
 
 @dataclass(eq=False, slots=True)
-class Runner:
+class StockRunner:
     """A segment with one replica and its registers. Only the switch runs its packets."""
 
-    replica: Replica
+    replica: StockReplica
     twin: engine.Runner
     epoch: int
     stamp: int = 0

@@ -9,27 +9,27 @@ from collections.abc import Iterator, Mapping
 from tasuki import p4
 from tasuki.emulator import engine
 from tasuki.emulator.engine.direct import RowCounters
-from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, Region
-from tasuki.stock.rows import Room
-from tasuki.stock.slots import Slot
-from tasuki.stock_agent.switch import Switch
+from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, MemoryRegion
+from tasuki.stock.rows import TableRoom
+from tasuki.stock.slots import SegmentSlot
+from tasuki.stock_agent.switch import DrivenSwitch
 
 
 class Image:
     """The contents of the switch's memory, as the agent last read or wrote them."""
 
-    def __init__(self, switch: Switch) -> None:
+    def __init__(self, switch: DrivenSwitch) -> None:
         self._switch = switch
         self._words: dict[int, int] = {}
 
-    def changes(self, region: Region, cells: int | None = None) -> Iterator[tuple[int, int, int]]:
+    def changes(self, region: MemoryRegion, cells: int | None = None) -> Iterator[tuple[int, int, int]]:
         """Read a region, or its first cells. Yield each cell that has changed, its old value and its new."""
         for at, word in self._switch.read(region.words(cells)).items():
             before, self._words[at] = self._words.get(at, 0), word
             for index in region.changed(at, before, word):
                 yield index, region.cell(before, index), region.cell(word, index)
 
-    def store(self, region: Region, cells: Mapping[int, int]) -> None:
+    def store(self, region: MemoryRegion, cells: Mapping[int, int]) -> None:
         """Give a region these cells, and 0 in the others. Only the words that differ are written."""
         for at, word in region.packed(cells).items():
             if word != self._words.get(at, 0):
@@ -37,12 +37,12 @@ class Image:
                 self._words[at] = word
 
 
-class Segment:
+class StockSegment:
     """`row_counters` says where the engine counts each cell of a table's direct counter."""
 
-    def __init__(self, switch: Switch, slot: Slot, running: engine.RunningSegment) -> None:
+    def __init__(self, switch: DrivenSwitch, slot: SegmentSlot, running: engine.RunningSegment) -> None:
         self.slot = slot
-        self.rooms = {name: Room(table) for name, table in slot.tables.items()}
+        self.rooms = {name: TableRoom(table) for name, table in slot.tables.items()}
         self.row_counters: dict[str, dict[int, tuple[RowCounters, int]]] = {name: {} for name in slot.tables}
         self._switch, self._engine, self._image = switch, running, Image(switch)
         self._epoch: int | None = None

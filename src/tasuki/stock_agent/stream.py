@@ -21,7 +21,7 @@ _WINDOW_BYTES, _READ_BYTES = 1 << 24, 1 << 16
 _STREAM_ID = 1
 
 
-class Stream:
+class SwitchStream:
     """Each method raises `OSError` once the stream has ended. Any of them may call `on_message`."""
 
     def __init__(self, address: str, path: str, on_message: Callable[[bytes], None]) -> None:

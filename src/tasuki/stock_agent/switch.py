@@ -14,10 +14,10 @@ from tasuki import p4, stock
 from tasuki.emulator.engine import note_progress
 from tasuki.errors import InputError
 from tasuki.fabric import StockSwitch
-from tasuki.stock import HEADER_BYTES, LinkHeader, Order
+from tasuki.stock import HEADER_BYTES, LinkHeader, SwitchOrder
 from tasuki.stock.base import CPU_PORT, FLUSHED
 from tasuki.stock.memory import WORD_BYTES
-from tasuki.stock_agent.stream import Stream
+from tasuki.stock_agent.stream import SwitchStream
 from tasuki.wire.p4runtime import service
 
 # BMv2 drops what comes to a queue of 64 packets. So bursts stay well below that, here and on later switches.
@@ -35,7 +35,7 @@ TableRow = tuple[str, p4.Entry]
 log = structlog.get_logger()
 
 
-class Switch:
+class DrivenSwitch:
     """`frames` has what the switch has given the agent, in order. `ring` is called whenever it grows.
 
     Making one waits for the switch, and empties it. `give_up` ends the process. Nothing here has a deadline,
@@ -56,7 +56,7 @@ class Switch:
         self._stub = p4r_grpc.P4RuntimeStub(self._channel)
         log.info("waiting for the stock switch", address=where.address)
         grpc.channel_ready_future(self._channel).result()
-        self._stream = Stream(where.address, service.STREAM.path, self._hear)
+        self._stream = SwitchStream(where.address, service.STREAM.path, self._hear)
         self.fileno, self.pid = self._stream.fileno, self._stream.server_pid
         bid = p4r.StreamMessageRequest(arbitration=p4r.MasterArbitrationUpdate(**self._who))
         self._stream.put(bid.SerializeToString())
@@ -89,7 +89,7 @@ class Switch:
         if message.HasField("packet"):
             frame = message.packet.payload
             header, body = LinkHeader.of(frame), frame[HEADER_BYTES:]
-            if header.order != Order.READ:
+            if header.order != SwitchOrder.READ:
                 self.frames.append((header, body))
                 self._ring()
             elif header.note == self._serial:
@@ -169,7 +169,7 @@ class Switch:
         note, waiting, wait_s = next(self._serials) % (1 << FLUSHED.bits), list(ports), 0.001
         while True:
             for port in waiting:
-                self.order(LinkHeader(order=Order.FLUSH, port=port, note=note))
+                self.order(LinkHeader(order=SwitchOrder.FLUSH, port=port, note=note))
             (word,) = self.read([FLUSHED.first_word]).values()
             if not (waiting := [port for port in waiting if FLUSHED.cell(word, port) != note]):
                 return
@@ -182,7 +182,7 @@ class Switch:
             window, wait_s = set(wanted[start : start + _WINDOW]), _FIRST_RETRY_S
             while missing := window.difference(self._answers):  # A full queue loses answers.
                 for at in sorted(missing):
-                    self.order(LinkHeader(order=Order.READ, revision=at, note=self._serial))
+                    self.order(LinkHeader(order=SwitchOrder.READ, revision=at, note=self._serial))
                 again_s, wait_s = time.monotonic() + wait_s, min(2 * wait_s, _LAST_RETRY_S)
                 while missing.difference(self._answers) and (left_s := again_s - time.monotonic()) > 0:
                     self.exchange(left_s)
@@ -191,7 +191,7 @@ class Switch:
         return self._answers
 
     def store(self, at: int, word: int) -> None:
-        self.order(LinkHeader(order=Order.WRITE, revision=at), word.to_bytes(WORD_BYTES))
+        self.order(LinkHeader(order=SwitchOrder.WRITE, revision=at), word.to_bytes(WORD_BYTES))
 
 
 def _add_match(entry: p4r.TableEntry, key: p4i.MatchField, match: p4.Match) -> None:

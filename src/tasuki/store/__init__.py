@@ -24,13 +24,13 @@ from tasuki.store.backup import (
     write_backup,
 )
 from tasuki.store.election import Timing, belongs_to_another, campaign, current_leader
-from tasuki.store.term import Term
+from tasuki.store.term import LeaderTerm
 
 __all__ = [
     "Backup",
     "BackupBlobs",
+    "LeaderTerm",
     "Store",
-    "Term",
     "Timing",
     "TlsFiles",
     "Usage",

@@ -25,7 +25,7 @@ from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import DEFAULT_TIMING, belongs_to_another, bid
 from tasuki.store.fence import HEAD_KEY, Head
-from tasuki.store.term import Term
+from tasuki.store.term import LeaderTerm
 
 _MAGIC = b"tasuki backup 1\n"
 
@@ -68,7 +68,7 @@ class Backup:
 
 
 class BackupBlobs:
-    """A backup's blobs by digest, as a `Term` gives a store's. `added` has the new ones, compressed."""
+    """A backup's blobs by digest, as a `LeaderTerm` gives a store's. `added` has the new ones, compressed."""
 
     def __init__(self, backup: Backup) -> None:
         self._backup = backup
@@ -190,8 +190,8 @@ async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:
 
 
 @asynccontextmanager
-async def _leading(store: Store, *, cluster: str = "", above_epoch: int = 0) -> AsyncIterator[Term]:
-    async def try_to_lead() -> Term | None:
+async def _leading(store: Store, *, cluster: str = "", above_epoch: int = 0) -> AsyncIterator[LeaderTerm]:
+    async def try_to_lead() -> LeaderTerm | None:
         seen = await store.get(HEAD_KEY)
         return await bid(store, seen, "restore", "", above_epoch=above_epoch, cluster=cluster)
 

@@ -20,7 +20,7 @@ from zstandard import ZstdError
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.store import records
-from tasuki.store.backends.interface import MAX_OPERATIONS, KeyRange, Write
+from tasuki.store.backends.interface import MAX_OPERATIONS, KeyRange, StoreWrite
 from tasuki.store.fence import Fence
 
 PREFIX = "blobs/"
@@ -33,7 +33,7 @@ log = structlog.get_logger()
 
 
 @dataclass(slots=True)
-class _Group:
+class _PutGroup:
     """All the puts that wait for the same turn. They share its writes."""
 
     contents: dict[str, bytes] = field(default_factory=dict)
@@ -42,7 +42,7 @@ class _Group:
     stored: asyncio.Task[None] | None = None
 
 
-class Blobs:
+class StoredBlobs:
     """The stored blobs. Only the leader writes them, so it knows which exist without asking the store."""
 
     def __init__(self, fence: Fence, keys: Mapping[str, bytes]) -> None:
@@ -59,12 +59,12 @@ class Blobs:
         self._unmeasured = {records.last_piece(record, count): count for record, count in pieces.items()}
         self._unlike: set[tuple[str, str]] = set()
         self._put_since_sweep: set[str] = set()
-        self._next_group: _Group | None = None
+        self._next_group: _PutGroup | None = None
         self._turn = asyncio.Lock()
         self._collecting = asyncio.Lock()
 
     @classmethod
-    async def read(cls, fence: Fence) -> "Blobs":
+    async def read(cls, fence: Fence) -> "StoredBlobs":
         return cls(fence, await fence.scan(KeyRange.under(PREFIX), keys_only=True))
 
     async def measure_inherited(self) -> None:
@@ -90,7 +90,7 @@ class Blobs:
         for name in [name for name, packed in compressed.items() if len(packed) >= _SMALL_BYTES]:
             await self._put_out_of_turn(name, compressed[name])
         if (group := self._next_group) is None:
-            group = self._next_group = _Group()
+            group = self._next_group = _PutGroup()
         group.contents |= contents
         group.compressed |= compressed
         group.suspects.update(suspects)
@@ -98,7 +98,7 @@ class Blobs:
         await asyncio.shield(group.stored)
         return names
 
-    async def _store(self, group: _Group) -> None:
+    async def _store(self, group: _PutGroup) -> None:
         async with self._turn:
             self._next_group = None
             self._fence.check()
@@ -168,7 +168,7 @@ class Blobs:
     async def _delete(self, names: Sequence[str]) -> None:
         for start in range(0, len(names), MAX_OPERATIONS):
             batch = names[start : start + MAX_OPERATIONS]
-            await self._fence.write(Write(deletes=[_keys_of(name) for name in batch]))
+            await self._fence.write(StoreWrite(deletes=[_keys_of(name) for name in batch]))
             self._whole.difference_update(batch)
             self._partial.difference_update(batch)
             for name in batch:

@@ -20,10 +20,10 @@ from dataclasses import dataclass
 import structlog
 
 from tasuki.errors import IncompatibleError, UnavailableError
-from tasuki.store.backends.interface import Store, Write
+from tasuki.store.backends.interface import Store, StoreWrite
 from tasuki.store.fence import HEAD_KEY, Fence, Head
 from tasuki.store.suspicion import IsGone, Suspicion
-from tasuki.store.term import Term
+from tasuki.store.term import LeaderTerm
 
 PULSE_KEY = "pulse"
 
@@ -83,7 +83,7 @@ async def campaign(
     is_gone: IsGone | None = None,
     can_relieve: CanRelieve | None = None,
     cluster: str = "",
-) -> Term:
+) -> LeaderTerm:
     """Wait until this process leads. It does not wait for an earlier process at its own `address`.
 
     Raises `IncompatibleError` if the store is another cluster's.
@@ -110,14 +110,14 @@ async def bid(
     above_epoch: int = 0,
     cluster: str = "",
     timing: Timing = DEFAULT_TIMING,
-) -> Term | None:
+) -> LeaderTerm | None:
     """Take the lead, if the head is still as it was `seen`. The store becomes that of any `cluster` given."""
     last = Head.decode(seen) if seen else Head(0, "", None, "")
     epoch = max(above_epoch, last.epoch) + 1
     head = Head(epoch, name, address, nonce=secrets.token_hex(8), cluster=cluster or last.cluster)
-    if await store.swap(HEAD_KEY, seen, head.encode(), Write()) != head.encode():
+    if await store.swap(HEAD_KEY, seen, head.encode(), StoreWrite()) != head.encode():
         return None
-    term = Term(store, Fence(store, head, give_up_s=timing.give_up_s))
+    term = LeaderTerm(store, Fence(store, head, give_up_s=timing.give_up_s))
     await term.begin(heartbeat_s=timing.heartbeat_s)
     return term
 

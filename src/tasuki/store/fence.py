@@ -19,7 +19,7 @@ from typing import NoReturn, Self, TypeVar
 import msgspec
 
 from tasuki.errors import DeposedError, UnavailableError
-from tasuki.store.backends.interface import KeyRange, Store, Usage, Write
+from tasuki.store.backends.interface import KeyRange, Store, StoreWrite, Usage
 
 T = TypeVar("T")
 
@@ -68,7 +68,7 @@ class Fence:
         self._written_at_s = time.monotonic()
         self._attempts: set[asyncio.Timeout] = set()
 
-    async def write(self, write: Write) -> None:
+    async def write(self, write: StoreWrite) -> None:
         async with self._turn:
             head = replace(self._head, writes=self._head.writes + 1, needs_relief=self.needs_relief)
             await self._advance(head, write)
@@ -89,7 +89,7 @@ class Fence:
 
     async def resign(self) -> None:
         async with self._turn:
-            await self._advance(replace(self._head, address=None, writes=self._head.writes + 1), Write())
+            await self._advance(replace(self._head, address=None, writes=self._head.writes + 1), StoreWrite())
             self.end("it resigned")
 
     def end(self, why: str) -> None:
@@ -115,7 +115,7 @@ class Fence:
         if self.ended.is_set():
             self._fail(self._why_ended)
 
-    async def _advance(self, head: Head, write: Write) -> None:
+    async def _advance(self, head: Head, write: StoreWrite) -> None:
         old, new = self._head.encode(), head.encode()
         try:
             found = await self._persist(lambda: self._store.swap(HEAD_KEY, old, new, write))

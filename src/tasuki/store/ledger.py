@@ -20,7 +20,7 @@ from zstandard import ZstdError
 
 from tasuki.errors import DamagedError
 from tasuki.store import records
-from tasuki.store.backends.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 from tasuki.store.fence import Fence
 
 Changes = Mapping[str, bytes | None]
@@ -38,7 +38,7 @@ _REMEDY = "Restore a backup into an empty state folder."
 
 
 @dataclass
-class Replay:
+class ReplayedLedger:
     """The map after commit `number`, and the room that its records take."""
 
     values: dict[str, bytes] = field(default_factory=dict)
@@ -75,14 +75,14 @@ class Replay:
         return {key: value for key, value in self.values.items() if not key.startswith(_STAGED)}
 
 
-def replay(found: Mapping[str, bytes]) -> Replay:
+def replay(found: Mapping[str, bytes]) -> ReplayedLedger:
     """Apply the ledger's records in order, from its last checkpoint on.
 
     Raise if a record is damaged or missing.
     """
     names = list(found)
     checkpoints = [index for index, name in enumerate(names) if name.endswith(".whole")]
-    state = Replay()
+    state = ReplayedLedger()
     for name in names[max(checkpoints, default=0) :]:
         number, _, kind = name.removeprefix(PREFIX).partition(".")
         if kind == "whole":
@@ -114,7 +114,7 @@ def _unpack(name: str, packed: bytes) -> _Recorded:
 
 
 class Ledger:
-    def __init__(self, fence: Fence, state: Replay) -> None:
+    def __init__(self, fence: Fence, state: ReplayedLedger) -> None:
         self._fence = fence
         self._state = state
         self.checkpointed_s = -math.inf
@@ -130,7 +130,7 @@ class Ledger:
         found = records.assemble(pieces)
         state = await asyncio.to_thread(replay, found)
         for leftover in _leftovers(pieces, found):
-            await fence.write(Write(deletes=[leftover]))
+            await fence.write(StoreWrite(deletes=[leftover]))
         return cls(fence, state)
 
     @property
@@ -218,7 +218,7 @@ class Ledger:
     async def _save_whole(self, number: int, packed: bytes) -> None:
         name = _name(number, "whole")
         await self._save(name, packed)
-        await self._fence.write(Write(deletes=[KeyRange(PREFIX, name)]))
+        await self._fence.write(StoreWrite(deletes=[KeyRange(PREFIX, name)]))
         self.checkpointed_s = time.monotonic()
 
     async def _save(self, name: str, packed: bytes) -> int:

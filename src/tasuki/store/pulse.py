@@ -16,10 +16,10 @@ import time
 from collections.abc import Callable
 
 from tasuki.errors import UnavailableError
-from tasuki.store.backends.interface import Write
+from tasuki.store.backends.interface import StoreWrite
 from tasuki.store.backends.urls import open_store
 from tasuki.store.election import DEFAULT_TIMING, PULSE_KEY, Timing
-from tasuki.store.term import Term
+from tasuki.store.term import LeaderTerm
 
 
 class Starvation:
@@ -42,19 +42,19 @@ class Starvation:
         )
 
 
-def start_pulse(term: Term, store_url: str, timing: Timing = DEFAULT_TIMING) -> None:
+def start_pulse(term: LeaderTerm, store_url: str, timing: Timing = DEFAULT_TIMING) -> None:
     """Have a thread vouch for the calling thread's event loop, until the term is over."""
     clock = time.pthread_getcpuclockid(threading.get_ident())
     pulsing = _pulse(term, store_url, timing, lambda: time.clock_gettime(clock))
     threading.Thread(target=asyncio.run, args=(pulsing,), name="pulse", daemon=True).start()
 
 
-async def _pulse(term: Term, store_url: str, timing: Timing, worked_s: Callable[[], float]) -> None:
+async def _pulse(term: LeaderTerm, store_url: str, timing: Timing, worked_s: Callable[[], float]) -> None:
     starvation = Starvation(timing, worked_s())
     async with open_store(store_url) as store:
         while not term.is_over:
             if starvation.explains(quiet_s=term.quiet_s, worked_s=worked_s()):
                 with contextlib.suppress(UnavailableError):
                     pulse = f"{term.epoch} {secrets.token_hex(8)}".encode()
-                    await store.swap(PULSE_KEY, await store.get(PULSE_KEY), pulse, Write())
+                    await store.swap(PULSE_KEY, await store.get(PULSE_KEY), pulse, StoreWrite())
             await asyncio.sleep(timing.heartbeat_s)

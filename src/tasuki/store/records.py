@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import zstandard
 
-from tasuki.store.backends.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, KeyRange, Write
+from tasuki.store.backends.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, KeyRange, StoreWrite
 
 T = TypeVar("T")
 
@@ -83,19 +83,19 @@ def is_whole(name: str, pairs: Mapping[str, bytes]) -> bool:
     return f"{name}/0" in pairs
 
 
-def writes_for(records: Mapping[str, bytes]) -> Iterator[Write]:
+def writes_for(records: Mapping[str, bytes]) -> Iterator[StoreWrite]:
     """The writes that store these records, to be made in order."""
     puts: dict[str, bytes] = {}
     size = 0
     for name, packed in records.items():
         for key, piece in _pieces(name, packed):
             if len(puts) == MAX_OPERATIONS or size + len(piece) > MAX_WRITE_BYTES:
-                yield Write(puts)
+                yield StoreWrite(puts)
                 puts, size = {}, 0
             puts[key] = piece
             size += len(piece)
     if puts:
-        yield Write(puts)
+        yield StoreWrite(puts)
 
 
 def assemble(pairs: Mapping[str, bytes]) -> dict[str, bytes]:

@@ -9,8 +9,8 @@ from typing import Any, TypeVar
 import structlog
 
 from tasuki.errors import DeposedError, UnavailableError
-from tasuki.store.backends.interface import Store, Usage, Write
-from tasuki.store.blobs import Blobs
+from tasuki.store.backends.interface import Store, StoreWrite, Usage
+from tasuki.store.blobs import StoredBlobs
 from tasuki.store.fence import Fence
 from tasuki.store.ledger import Changes, Ledger
 
@@ -28,7 +28,7 @@ _RESIGN_TIMEOUT_S = 1.0
 log = structlog.get_logger()
 
 
-class Term:
+class LeaderTerm:
     """One leader's term.
 
     A method returns only if it took effect. Otherwise it raises `DeposedError`, as will all later calls.
@@ -38,7 +38,7 @@ class Term:
 
     usage: Usage
     _ledger: Ledger
-    _blobs: Blobs
+    _blobs: StoredBlobs
 
     def __init__(self, store: Store, fence: Fence) -> None:
         self.epoch = fence.epoch
@@ -56,7 +56,7 @@ class Term:
         measuring = self._start(self._fence.usage())
         try:
             self._ledger = await Ledger.read(self._fence)
-            self._blobs = await Blobs.read(self._fence)
+            self._blobs = await StoredBlobs.read(self._fence)
             self._note_usage(await measuring)  # Without it, no limit on the store's room would hold.
         except BaseException:
             self._fence.end("it could not read the store")
@@ -206,7 +206,7 @@ class Term:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self.lost(), every_s - self._fence.quiet_s)
             if self._fence.quiet_s >= every_s:
-                await self._fence.write(Write())
+                await self._fence.write(StoreWrite())
 
     async def _checkpoint_if_due(self) -> None:
         capacity_bytes = self.usage.capacity_bytes

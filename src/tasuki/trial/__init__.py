@@ -6,18 +6,18 @@ testing    a deployment's `tests`
 replaying  two versions on a sample of real packets
 """
 
-from tasuki.trial.replaying import Sample, SampledPacket, Sandbox, Side, replay
-from tasuki.trial.testing import Failure, failed_tests, refusal_for
+from tasuki.trial.replaying import Sample, SampledPacket, Side, VersionSandbox, replay
+from tasuki.trial.testing import FailedTest, failed_tests, refusal_for
 from tasuki.trial.unsplit import Passes, Unsplit, changed_fields, copies_of
 
 __all__ = [
-    "Failure",
+    "FailedTest",
     "Passes",
     "Sample",
     "SampledPacket",
-    "Sandbox",
     "Side",
     "Unsplit",
+    "VersionSandbox",
     "changed_fields",
     "copies_of",
     "failed_tests",

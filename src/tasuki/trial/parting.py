@@ -71,7 +71,7 @@ class Comparison:
             before += f" at {old.line(old_at)}"
         return Parting(new.line(new_at), now, before)
 
-    def _in_the_parsers(self, old: p4.Outcome | None, new: p4.Outcome | None) -> Parting | None:
+    def _in_the_parsers(self, old: p4.PacketOutcome | None, new: p4.PacketOutcome | None) -> Parting | None:
         """Say how two passes differ before their first steps, if they do."""
         if old is None or new is None:
             return None
@@ -92,7 +92,7 @@ def last_choice_of_port(version: Unsplit, passes: Passes) -> str | None:
         # The switch itself clears the field before egress, where a program can only drop.
         is_a_choice = steps[at].node in version.program.ingress.nodes or ports[at + 1] == p4.DROP_PORT
         if is_a_choice and ports[at + 1] != ports[at]:
-            line = version.excerpts.get(steps[at].node, p4.Excerpt()).line
+            line = version.excerpts.get(steps[at].node, p4.SourceExcerpt()).line
             return _in_words(version, steps[at]) + (f" at {line}" if line else "")
     return None
 
@@ -133,7 +133,9 @@ class _Trace:
         return _TEMPORARY.sub("tmp", repr(body))
 
     def line(self, at: int) -> str:
-        return self.version.excerpts.get(self.steps[at].node, p4.Excerpt()).line if self.steps[at:] else ""
+        return (
+            self.version.excerpts.get(self.steps[at].node, p4.SourceExcerpt()).line if self.steps[at:] else ""
+        )
 
     def told(self, at: int) -> str:
         return _in_words(self.version, self.steps[at]) if self.steps[at:] else "the program ends"
@@ -196,13 +198,13 @@ def _identity(version: Unsplit, name: str) -> Hashable:
     node = version.nodes[name]
     if isinstance(node, p4.Table) and _is_declared(node):
         return name
-    if text := version.excerpts.get(name, p4.Excerpt()).text:
+    if text := version.excerpts.get(name, p4.SourceExcerpt()).text:
         return text
     return node.condition if isinstance(node, p4.Conditional) else tuple(each.body for each in node.actions)
 
 
-def _in_words(version: Unsplit, step: p4.Step) -> str:
-    node, text = version.nodes[step.node], version.excerpts.get(step.node, p4.Excerpt()).text
+def _in_words(version: Unsplit, step: p4.InterpreterStep) -> str:
+    node, text = version.nodes[step.node], version.excerpts.get(step.node, p4.SourceExcerpt()).text
     if node.name.startswith((METER_PREFIX, p4.RATES_PREFIX)):
         return _METERING
     quoted = f"`{text}`" if text else node.name
@@ -214,7 +216,7 @@ def _in_words(version: Unsplit, step: p4.Step) -> str:
     return f"{node.name} {'hits' if step.hit else 'misses'} and runs {action}"
 
 
-def _parsing(outcome: p4.Outcome) -> str:
+def _parsing(outcome: p4.PacketOutcome) -> str:
     states = [state for state in outcome.states if not p4.is_added(state)]
     return f"the parser ends in state {states[-1] if states else 'start'}" + (
         ", with an error" if outcome.parser_error else ""

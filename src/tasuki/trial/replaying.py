@@ -48,7 +48,7 @@ class Sample:
         return self.began_us + round(1e6 * self.duration_s * index / len(self.packets))
 
 
-class Sandbox(Protocol):
+class VersionSandbox(Protocol):
     """A version in a switch's engine, with registers of its own."""
 
     def process_copies(self, port: int, frame: bytes, now_us: int) -> Sequence[tuple[int, bytes]]:
@@ -62,7 +62,7 @@ class Side:
     """One of the two versions. Each new sandbox starts from the deployment's present registers."""
 
     version: Unsplit
-    new_sandbox: Callable[[], Sandbox]
+    new_sandbox: Callable[[], VersionSandbox]
 
 
 def replay(sample: Sample, old: Side, new: Side, live_version: int) -> api.Replay:
@@ -223,7 +223,7 @@ class _Run:
         """Trace a packet that has not been sent yet, with the registers as earlier packets leave them."""
         for earlier in range(self._next_index, index) if self._registers else ():
             self.send(earlier)
-        state = p4.State({name: _SandboxCells(self._sandbox, name) for name in self._registers})
+        state = p4.ArrayState({name: _SandboxCells(self._sandbox, name) for name in self._registers})
         now_us = self._sample.time_us(index)
         return self._version.run(*self._sample.packets[index], state, now_us=now_us, trace=True)
 
@@ -234,7 +234,7 @@ class _SandboxCells(dict[int, int]):
     It keeps the interpreter's writes, and reads other cells from a sandbox.
     """
 
-    def __init__(self, sandbox: Sandbox, register: str) -> None:
+    def __init__(self, sandbox: VersionSandbox, register: str) -> None:
         super().__init__()
         self._sandbox, self._register = sandbox, register
 

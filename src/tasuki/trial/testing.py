@@ -13,7 +13,7 @@ from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.fabric import Reason, Refusal
 from tasuki.inputs import PacketTest
-from tasuki.p4.faults import Place, full_name, read_number, shown
+from tasuki.p4.faults import ErrorContext, full_name, read_number, shown
 from tasuki.trial.parting import Comparison, last_choice_of_port
 from tasuki.trial.unsplit import Passes, Unsplit, few, fields_in, ports_in_words
 
@@ -24,7 +24,7 @@ MOST_EXPLAINED = 5
 
 
 @dataclass(frozen=True, slots=True)
-class Failure:
+class FailedTest:
     """A failed test, which is the last of `sequence`. The tests before it set up its registers."""
 
     sequence: tuple[PacketTest, ...]
@@ -35,30 +35,30 @@ class Failure:
         return self.sequence[-1]
 
 
-def failed_tests(version: Unsplit, tests: Sequence[PacketTest]) -> list[Failure]:
+def failed_tests(version: Unsplit, tests: Sequence[PacketTest]) -> list[FailedTest]:
     """Raises InputError for a test that names a port or a field which the version does not have."""
     deadline_s, widths_bits = time.process_time() + LONGEST_TESTING_S, _widths_bits(version.program)
-    failures: list[Failure] = []
-    state, first = p4.State(), 0
+    failures: list[FailedTest] = []
+    state, first = p4.ArrayState(), 0
     for number, test in enumerate(tests):
         if time.process_time() > deadline_s:
             raise InputError(
                 f"The tests may take {LONGEST_TESTING_S} s of processor time, and {number:,} of the "
                 f"{len(tests):,} took that. List fewer."
             )
-        with Place("tests"), Place(test.label):
+        with ErrorContext("tests"), ErrorContext(test.label):
             if test.port not in version.ports:
                 raise InputError(f"its packet enters by port {test.port}, which the deployment does not have")
             wanted = _wanted_fields(test, widths_bits)
         if not test.keep_registers:
-            state, first = p4.State(), number
+            state, first = p4.ArrayState(), number
         if complaint := _complaint(version, test, wanted, version.run(test.port, test.frame, state)):
             needed = tests[first:number] if len(failures) < MOST_EXPLAINED else ()
-            failures.append(Failure((*needed, test), complaint))
+            failures.append(FailedTest((*needed, test), complaint))
     return failures
 
 
-def refusal_for(failures: Sequence[Failure], version: Unsplit, live: Unsplit | None = None) -> Refusal:
+def refusal_for(failures: Sequence[FailedTest], version: Unsplit, live: Unsplit | None = None) -> Refusal:
     """Explain the first few failures, each with the line where the version parts from the `live` one."""
     reasons = []
     for failure in failures[:MOST_EXPLAINED]:
@@ -72,7 +72,7 @@ def refusal_for(failures: Sequence[Failure], version: Unsplit, live: Unsplit | N
     return Refusal(tuple(reasons))
 
 
-def _why(failure: Failure, version: Unsplit, live: Unsplit | None) -> Iterator[str]:
+def _why(failure: FailedTest, version: Unsplit, live: Unsplit | None) -> Iterator[str]:
     copies = _traced(version, failure.sequence)
     if live and failure.test.port in live.ports:
         live_copies = _traced(live, failure.sequence)
@@ -87,7 +87,7 @@ def _why(failure: Failure, version: Unsplit, live: Unsplit | None) -> Iterator[s
 
 
 def _traced(version: Unsplit, sequence: Sequence[PacketTest]) -> list[Passes]:
-    state = p4.State()
+    state = p4.ArrayState()
     for earlier in sequence[:-1]:
         version.run(earlier.port, earlier.frame, state)
     return version.run(sequence[-1].port, sequence[-1].frame, state, trace=True)
@@ -112,7 +112,7 @@ def _wanted_fields(test: PacketTest, widths_bits: Mapping[str, int]) -> dict[str
     for written, value in test.fields.items():
         bare = written if written in widths_bits else written.removeprefix("hdr.")
         name = full_name(bare, widths_bits, "field")
-        with Place(name):
+        with ErrorContext(name):
             if name in wanted:
                 raise InputError("it is given twice")
             if widths_bits[name]:
@@ -142,7 +142,7 @@ def _complaint(
 
 
 def _mismatch(
-    program: p4.Program, test: PacketTest, wanted: Mapping[str, int | bool], outcome: p4.Outcome
+    program: p4.Program, test: PacketTest, wanted: Mapping[str, int | bool], outcome: p4.PacketOutcome
 ) -> str | None:
     """Say how the bytes of a copy differ from those that a test asks for."""
     fields, headers = fields_in(program, outcome) if wanted else {}, dict(outcome.emitted)

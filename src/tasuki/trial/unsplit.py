@@ -13,7 +13,7 @@ MOST_COPIES = 1024
 """The most copies of one packet that are followed."""
 _FEWEST_ROWS_TO_INDEX = 64
 
-Passes = tuple[p4.Outcome, ...]
+Passes = tuple[p4.PacketOutcome, ...]
 """What becomes of one copy of a packet, in each of its passes."""
 
 
@@ -54,19 +54,19 @@ class Unsplit:
         self._indexes: dict[str, _RowIndex] = {}
 
     @cached_property
-    def excerpts(self) -> Mapping[str, p4.Excerpt]:
+    def excerpts(self) -> Mapping[str, p4.SourceExcerpt]:
         """The source of each node for which p4c has noted any."""
         return p4.map_source(self.document).nodes
 
     def run(
-        self, port: int, frame: bytes, state: p4.State, *, now_us: int = 0, trace: bool = False
+        self, port: int, frame: bytes, state: p4.ArrayState, *, now_us: int = 0, trace: bool = False
     ) -> list[Passes]:
         """Return a packet's copies. A register that `state` lacks starts from its presets."""
         interpreter = _IndexedInterpreter(self.program, self.entries, state, self._indexes)
         copies = copies_of(interpreter, port, frame, self.max_passes, now_us, trace=trace)
         return list(islice(copies, MOST_COPIES))
 
-    def delivered(self, copies: Sequence[Passes]) -> list[p4.Outcome]:
+    def delivered(self, copies: Sequence[Passes]) -> list[p4.PacketOutcome]:
         """List the copies that leave by one of the deployment's ports."""
         return [passes[-1] for passes in copies if passes[-1].port in self.ports]
 
@@ -82,7 +82,7 @@ class Unsplit:
         return f"goes to port {port}, which the deployment does not have"
 
 
-def fields_in(program: p4.Program, outcome: p4.Outcome) -> dict[str, int]:
+def fields_in(program: p4.Program, outcome: p4.PacketOutcome) -> dict[str, int]:
     """Return the fields of the headers with which a packet leaves, by "header.field"."""
     fields, start = {}, 0
     for name, size_bytes in outcome.emitted:
@@ -97,7 +97,9 @@ def fields_in(program: p4.Program, outcome: p4.Outcome) -> dict[str, int]:
     return fields
 
 
-def changed_fields(program: p4.Program, before: Mapping[str, int], outcome: p4.Outcome) -> dict[str, int]:
+def changed_fields(
+    program: p4.Program, before: Mapping[str, int], outcome: p4.PacketOutcome
+) -> dict[str, int]:
     """Return the fields of a leaving packet that differ from `before`, except checksums."""
     checksums = {str(checksum.target) for checksum in program.checksums if checksum.update}
     fields = fields_in(program, outcome).items()
@@ -143,7 +145,7 @@ class _IndexedInterpreter(p4.Interpreter):
     """The reference interpreter tries every row in turn, which a table of a million rows cannot afford."""
 
     def __init__(
-        self, program: p4.Program, entries: p4.Entries, state: p4.State, indexes: dict[str, _RowIndex]
+        self, program: p4.Program, entries: p4.Entries, state: p4.ArrayState, indexes: dict[str, _RowIndex]
     ) -> None:
         super().__init__(program, entries, state=state)
         self._indexes = indexes

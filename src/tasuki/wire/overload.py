@@ -43,7 +43,7 @@ _RELAY_EVERY_S = 0.08
 _FORWARD_AGAIN_S = 0.01
 
 
-class Severity(enum.IntEnum):
+class NoticeSeverity(enum.IntEnum):
     """Which of a deployment's traffic a notice limits."""
 
     EXCESS = 0
@@ -69,14 +69,14 @@ class GrownPacket(NamedTuple):
 
 
 class Notices(NamedTuple):
-    """`stood_s` is the longest that a queue has stood, by deployment and `Severity`."""
+    """`stood_s` is the longest that a queue has stood, by deployment and `NoticeSeverity`."""
 
     stood_s: dict[tuple[str, int], float]
     grown: list[GrownPacket]
 
 
 def send_notice(
-    directory: Directory, endpoints: Iterable[str], deployment: str, severity: Severity, stood_s: float
+    directory: Directory, endpoints: Iterable[str], deployment: str, severity: NoticeSeverity, stood_s: float
 ) -> None:
     _send(directory, endpoints, _encode(directory, deployment.encode(), severity, stood_s))
 
@@ -96,7 +96,7 @@ def _send(directory: Directory, nodes: Iterable[str], datagram: bytes) -> None:
 def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
     """Says that a node is behind for lack of a core."""
     if machine := directory.nodes[node].process_probe:
-        datagram = _encode(directory, EVERY_DEPLOYMENT.encode(), Severity.EXCESS, stood_s)
+        datagram = _encode(directory, EVERY_DEPLOYMENT.encode(), NoticeSeverity.EXCESS, stood_s)
         with contextlib.suppress(OSError):
             _sender(socket.AF_UNIX).sendto(datagram, _relay_name(machine))
 
@@ -158,7 +158,7 @@ class OverloadRelay:
 
     def _hear(self) -> None:
         notices = take_notices(self._directory(), self._socket)
-        stood_s = notices.stood_s.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
+        stood_s = notices.stood_s.get((EVERY_DEPLOYMENT, NoticeSeverity.EXCESS), 0)
         self._unsent_stood_s = max(self._unsent_stood_s, stood_s)
         if not self._next_send:
             self._send()
@@ -168,7 +168,7 @@ class OverloadRelay:
         if stood_s:
             directory = self._directory()
             endpoints = [name for name, addresses in directory.nodes.items() if addresses.vxlan]
-            send_notice(directory, endpoints, EVERY_DEPLOYMENT, Severity.EXCESS, stood_s)
+            send_notice(directory, endpoints, EVERY_DEPLOYMENT, NoticeSeverity.EXCESS, stood_s)
             self._next_send = self._loop.call_later(_RELAY_EVERY_S, self._send)
 
 

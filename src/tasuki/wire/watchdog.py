@@ -13,7 +13,7 @@ _TICKS_TO_PROBE = 2
 _TICKS_TO_GIVE_UP = 6
 
 
-class Watch:
+class PeerWatch:
     """One peer's silence."""
 
     def __init__(self, timeout: asyncio.Timeout, dead_interval: Callable[[], int]) -> None:
@@ -44,7 +44,7 @@ class Watch:
 
 class Watchdog:
     def __init__(self) -> None:
-        self._watches: set[Watch] = set()
+        self._watches: set[PeerWatch] = set()
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -56,13 +56,13 @@ class Watchdog:
                     watch.tick()
 
     @contextlib.asynccontextmanager
-    async def watching(self, dead_interval: Callable[[], int] = lambda: 1) -> AsyncIterator[Watch]:
+    async def watching(self, dead_interval: Callable[[], int] = lambda: 1) -> AsyncIterator[PeerWatch]:
         """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s times `dead_interval`.
 
         That is called at each tick from 1 s of silence on.
         """
         async with asyncio.timeout(None) as timeout:
-            watch = Watch(timeout, dead_interval)
+            watch = PeerWatch(timeout, dead_interval)
             self._watches.add(watch)
             try:
                 yield watch

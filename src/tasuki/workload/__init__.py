@@ -6,7 +6,7 @@ from tasuki.workload.families import FAMILIES
 from tasuki.workload.folder import write_workload
 from tasuki.workload.planting import Planted, Planting, plant
 from tasuki.workload.presets import PRESETS, Preset
-from tasuki.workload.topologies import Topology, read_topology
+from tasuki.workload.topologies import SourceTopology, read_topology
 from tasuki.workload.vectors import Packet, record_vectors
 
 __all__ = [
@@ -17,7 +17,7 @@ __all__ = [
     "Planted",
     "Planting",
     "Preset",
-    "Topology",
+    "SourceTopology",
     "clos",
     "draw_chain",
     "mixed",

@@ -1,6 +1,6 @@
 """Reads the nodes and links of a containerlab lab, and tells its hosts from its switches.
 
-A lab does not say which of its Linux containers forward packets. Each guess is reported in `Lab.notes`.
+A lab does not say which of its Linux containers forward packets. Each guess is reported in `LabFile.notes`.
 """
 
 import re
@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from tasuki.errors import InputError
-from tasuki.p4.faults import Place, find, shown
+from tasuki.p4.faults import ErrorContext, find, shown
 
 ROLE_LABEL = "tasuki-role"
 _IS_HOST_BY_ROLE = {"host": True, "switch": False, "router": False}
@@ -22,7 +22,7 @@ _SWITCH_IMAGES = re.compile(
 _OUTSIDE_THE_LAB = ("host", "mgmt-net", "macvlan")
 
 
-class Node(msgspec.Struct, rename={"mgmt_ipv4": "mgmt-ipv4", "older_mgmt_ipv4": "mgmt_ipv4"}):
+class LabNode(msgspec.Struct, rename={"mgmt_ipv4": "mgmt-ipv4", "older_mgmt_ipv4": "mgmt_ipv4"}):
     kind: str | None = None
     image: str | None = None
     group: str | None = None
@@ -41,34 +41,34 @@ class Node(msgspec.Struct, rename={"mgmt_ipv4": "mgmt-ipv4", "older_mgmt_ipv4": 
 
 
 @dataclass(frozen=True, slots=True)
-class Lab:
+class LabFile:
     """Each node has what it inherits. `interfaces` has those at the ends of each link."""
 
-    nodes: Mapping[str, Node]
+    nodes: Mapping[str, LabNode]
     links: tuple[tuple[str, str], ...]
     interfaces: tuple[tuple[str, str], ...]
     hosts: frozenset[str]
     notes: tuple[str, ...]
 
 
-class _End(msgspec.Struct):
+class _LabLinkEnd(msgspec.Struct):
     node: str
     interface: Any = ""
 
 
 class _Wire(msgspec.Struct):
-    endpoints: list[str | _End] | None = None
+    endpoints: list[str | _LabLinkEnd] | None = None
 
 
 class _Topology(msgspec.Struct):
-    nodes: dict[str, Node | None]
+    nodes: dict[str, LabNode | None]
     links: list[_Wire] | None = None
-    defaults: Node | None = None
-    kinds: dict[str, Node | None] | None = None
-    groups: dict[str, Node | None] | None = None
+    defaults: LabNode | None = None
+    kinds: dict[str, LabNode | None] | None = None
+    groups: dict[str, LabNode | None] | None = None
 
 
-def read_lab(topology: object) -> Lab:
+def read_lab(topology: object) -> LabFile:
     """Read a lab's `topology`. A Linux node is a switch if it joins another Linux node to anything else."""
     lab = msgspec.convert(topology, _Topology)
     nodes = {name: _with_inherited(node, lab) for name, node in lab.nodes.items()}
@@ -79,7 +79,7 @@ def read_lab(topology: object) -> Lab:
         neighbours[b].add(a)
     is_host: dict[str, bool | None] = {}
     for name, node in nodes.items():
-        with Place("node", name):
+        with ErrorContext("node", name):
             is_host[name] = _is_host(node)
     unknown = [name for name in lab.nodes if is_host[name] is None]
     routers = [
@@ -98,15 +98,17 @@ def read_lab(topology: object) -> Lab:
         notes.append(f"Links that leave the lab are left out: {outward}.")
     hosts = frozenset([*guessed_hosts, *filter(is_host.get, is_host)])
     interfaces = tuple((str(a.interface), str(b.interface)) for a, b in wires)
-    return Lab(nodes, tuple(links), interfaces, hosts, tuple(notes))
+    return LabFile(nodes, tuple(links), interfaces, hosts, tuple(notes))
 
 
-def _wires_within(lab: _Topology) -> list[tuple[_End, _End]]:
+def _wires_within(lab: _Topology) -> list[tuple[_LabLinkEnd, _LabLinkEnd]]:
     wires = []
     for number, wire in enumerate(lab.links or ()):
-        ends = [_End(*end.split(":", 1)) if isinstance(end, str) else end for end in wire.endpoints or ()]
+        ends = [
+            _LabLinkEnd(*end.split(":", 1)) if isinstance(end, str) else end for end in wire.endpoints or ()
+        ]
         inside = [end for end in ends if end.node in lab.nodes or end.node not in _OUTSIDE_THE_LAB]
-        with Place(f"links[{number}]"):
+        with ErrorContext(f"links[{number}]"):
             if len(ends) > 2:
                 raise InputError(f"it has {len(ends)} endpoints, and a link has two")
             for end in inside:
@@ -116,18 +118,18 @@ def _wires_within(lab: _Topology) -> list[tuple[_End, _End]]:
     return wires
 
 
-def _with_inherited(node: Node | None, lab: _Topology) -> Node:
+def _with_inherited(node: LabNode | None, lab: _Topology) -> LabNode:
     """A node's own settings come first, then its group's, its kind's and the defaults."""
     own = [node, (lab.groups or {}).get(node.group or "") if node else None]
     kind = _first(layer.kind for layer in [*own, lab.defaults] if layer)
     layers = [layer for layer in [*own, (lab.kinds or {}).get(kind), lab.defaults] if layer]
-    settings = {key: _first(getattr(layer, key) for layer in layers) for key in Node.__struct_fields__}
+    settings = {key: _first(getattr(layer, key) for layer in layers) for key in LabNode.__struct_fields__}
     settings["labels"] = {ROLE_LABEL: _first((layer.labels or {}).get(ROLE_LABEL) for layer in layers)}
     settings["exec"] = [command for layer in layers for command in layer.exec or ()]
-    return Node(**settings | {"kind": kind})
+    return LabNode(**settings | {"kind": kind})
 
 
-def _is_host(node: Node) -> bool | None:
+def _is_host(node: LabNode) -> bool | None:
     """Go by a node's label, kind and image. Return None for Linux with an image that tells nothing."""
     if role := (node.labels or {}).get(ROLE_LABEL):
         if str(role).lower() not in _IS_HOST_BY_ROLE:

@@ -12,7 +12,7 @@ from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Fabric, needs_of
 from tasuki.place import Network, Placed, first_limits
-from tasuki.workload.families import Family, Tenant, Version
+from tasuki.workload.families import Family, FamilyTenant, FamilyVersion
 from tasuki.workload.greedy import GreedyPlacer
 from tasuki.workload.sizing import Sizes, Sizing, draw_sizes, redraw_sizes, resized, spread_over
 
@@ -39,8 +39,8 @@ class Sized:
 
 @dataclass(slots=True)
 class _Resident:
-    tenant: Tenant
-    upcoming: Iterator[Version]
+    tenant: FamilyTenant
+    upcoming: Iterator[FamilyVersion]
     program: p4.Program
     sizes: Sizes
     number: int = 0
@@ -54,9 +54,9 @@ def crowd(
     sizing: Sizing,
     edits: int,
     family: Family,
-    draw_tenant: Callable[[int], Tenant],
+    draw_tenant: Callable[[int], FamilyTenant],
     random: Random,
-) -> dict[Tenant, list[Sized]]:
+) -> dict[FamilyTenant, list[Sized]]:
     """Return each tenant with its files. `draw_tenant` is given the number of tenants so far."""
     crowding = _Crowding(fabric, fill, family, random)
     crowding.fill_up(draw_tenant, sizing)
@@ -73,7 +73,7 @@ class _Crowding:
         self._all_blocks = sum(s.model.totals.sram_blocks for s in fabric.switches.values())
         self.residents: list[_Resident] = []
 
-    def fill_up(self, draw_tenant: Callable[[int], Tenant], sizing: Sizing) -> None:
+    def fill_up(self, draw_tenant: Callable[[int], FamilyTenant], sizing: Sizing) -> None:
         misses = 0
         while misses < _MOST_MISSES and self._share() < self._fill - _SWING / 2:
             tenant = draw_tenant(len(self.residents))

@@ -19,7 +19,7 @@ from tasuki.place import Chain
 from tasuki.split import Limits
 from tasuki.workload.chains import chain_of
 from tasuki.workload.crowding import Sized, crowd
-from tasuki.workload.families import FAMILIES, Family, Tenant, Version
+from tasuki.workload.families import FAMILIES, Family, FamilyTenant, FamilyVersion
 from tasuki.workload.maintenance import draw_maintenance
 from tasuki.workload.planting import Planting, plant
 from tasuki.workload.presets import Preset
@@ -41,11 +41,11 @@ def write_workload(
         (folder / part).mkdir(parents=True)
     random = Random(seed)
     fabric = preset.fabric(random)
-    sized: Mapping[Tenant, Sequence[Sized]] = {}
+    sized: Mapping[FamilyTenant, Sequence[Sized]] = {}
     if preset.fill:
         draw_tenant = partial(_draw_one_tenant, preset, fabric, random)
         sized = crowd(fabric, preset.fill, preset.sizing, preset.edits, chosen, draw_tenant, random)
-        tenants: Sequence[Tenant] = list(sized)
+        tenants: Sequence[FamilyTenant] = list(sized)
         _write_witnesses(sized, folder)
     elif preset.planting:
         fabric, tenants = _plant_tenants(preset, preset.planting, chosen, fabric, random)
@@ -60,12 +60,12 @@ def write_workload(
         list(pool.map(write, tenants, [sized.get(tenant, ()) for tenant in tenants]))
 
 
-def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant]:
+def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[FamilyTenant]:
     count, (least, most) = preset.deployments, preset.tables
     edits = _draw_edits(count, preset, random)
     weights = [random.lognormvariate(0, 0.6) for _ in range(count)]
     return [
-        Tenant(
+        FamilyTenant(
             f"tenant-{number:02}",
             _draw_service(fabric, 100 * (number + 1), preset.pps * weight / sum(weights), random),
             random.randint(least, most),
@@ -76,10 +76,12 @@ def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant
     ]
 
 
-def _draw_one_tenant(preset: Preset, fabric: Fabric, random: Random, number: int) -> Tenant:
+def _draw_one_tenant(preset: Preset, fabric: Fabric, random: Random, number: int) -> FamilyTenant:
     pps = preset.pps / preset.deployments * random.lognormvariate(0, 0.6)
     service = _draw_service(fabric, 100 * (number + 1), pps, random)
-    return Tenant(f"tenant-{number:03}", service, random.randint(*preset.tables), (), random.getrandbits(64))
+    return FamilyTenant(
+        f"tenant-{number:03}", service, random.randint(*preset.tables), (), random.getrandbits(64)
+    )
 
 
 def _draw_edits(tenants: int, preset: Preset, random: Random) -> list[tuple[int, ...]]:
@@ -97,12 +99,12 @@ def _draw_edits(tenants: int, preset: Preset, random: Random) -> list[tuple[int,
 
 def _plant_tenants(
     preset: Preset, planting: Planting, family: Family, fabric: Fabric, random: Random
-) -> tuple[Fabric, Sequence[Tenant]]:
+) -> tuple[Fabric, Sequence[FamilyTenant]]:
     """Draws tenants whose first versions are known to fit together, and the fabric that is sized for them."""
-    drawn: dict[str, Tenant] = {}
+    drawn: dict[str, FamilyTenant] = {}
 
     def draw_chain(name: str, service: Service, model: SwitchModel, random: Random) -> Chain | None:
-        tenant = drawn[name] = Tenant(
+        tenant = drawn[name] = FamilyTenant(
             name, service, random.randint(*preset.tables), (), random.getrandbits(64)
         )
         first = next(family.versions(tenant, fabric, Random(tenant.seed)))
@@ -128,12 +130,12 @@ def _draw_service(fabric: Fabric, first_vni: int, pps: float, random: Random) ->
     return Service(ports, tuple(demand))
 
 
-def _files_of(tenant: Tenant, folder: Path) -> list[Path]:
+def _files_of(tenant: FamilyTenant, folder: Path) -> list[Path]:
     edits = [folder / "edits" / f"{place:04}-{tenant.name}.json" for place in tenant.edits]
     return [folder / "deployments" / f"{tenant.name}.json", *edits]
 
 
-def _write_witnesses(sized: Mapping[Tenant, Sequence[Sized]], folder: Path) -> None:
+def _write_witnesses(sized: Mapping[FamilyTenant, Sequence[Sized]], folder: Path) -> None:
     (folder / "witness").mkdir()
     refused = {}
     for tenant, versions in sized.items():
@@ -151,7 +153,7 @@ def _write_witnesses(sized: Mapping[Tenant, Sequence[Sized]], folder: Path) -> N
     (folder / "expect.json").write_bytes(msgspec.json.encode({"refused": {}, "refused_edits": refused}))
 
 
-def _with_sizes(versions: Iterator[Version], sized: Sequence[Sized]) -> Iterator[Version]:
+def _with_sizes(versions: Iterator[FamilyVersion], sized: Sequence[Sized]) -> Iterator[FamilyVersion]:
     """A program keeps its identity while nothing in it changes, which marks an edit of entries."""
     drawn = list(itertools.islice(versions, sized[-1].number + 1))
     program = None
@@ -169,7 +171,7 @@ def _loses_cells(before: p4.Program, after: p4.Program) -> bool:
 
 
 def _write_tenant(
-    tenant: Tenant, sized: Sequence[Sized], family: Family, fabric: Fabric, folder: Path
+    tenant: FamilyTenant, sized: Sequence[Sized], family: Family, fabric: Fabric, folder: Path
 ) -> None:
     name, files = tenant.name, _files_of(tenant, folder)
     versions = family.versions(tenant, fabric, Random(tenant.seed))

@@ -17,8 +17,8 @@ from tasuki.digests import digest
 from tasuki.fabric import (
     TAG_BYTES,
     Fabric,
-    Layout,
     Service,
+    StageLayout,
     StageUse,
     SwitchModel,
     free_room,
@@ -27,7 +27,7 @@ from tasuki.fabric import (
     sum_stage_use,
 )
 from tasuki.place import Bookings, Chain, Copy, Network, Outage, Placed, Placement, gate, route
-from tasuki.split import Limits, Segment, Split
+from tasuki.split import Limits, Split, SplitSegment
 from tasuki.split.packaging import segment_of
 from tasuki.split.plain import PlainSplitter
 from tasuki.workload.planting import draw_routes, loadable_switches
@@ -41,12 +41,12 @@ _Stages = dict[str, tuple[StageUse, ...]]
 
 
 @dataclass(frozen=True, slots=True)
-class _Piece:
+class _GreedySegment:
     """A segment on its pair. `landmark` finds its end again after an edit, and the last has none."""
 
-    segment: Segment
+    segment: SplitSegment
     pair: _Pair
-    layout: Layout
+    layout: StageLayout
     landmark: tuple[str, int] | None
 
 
@@ -59,7 +59,7 @@ class GreedyPlacer:
         self._view = self._network.without(Outage())
         self._random = random
         self._bookings = Bookings()
-        self._pieces: dict[str, list[_Piece]] = {}
+        self._pieces: dict[str, list[_GreedySegment]] = {}
         self._pairs = list(self._pair_off())
         self._budget_bytes = fabric.metadata_budget_bytes - TAG_BYTES
 
@@ -97,14 +97,16 @@ class GreedyPlacer:
                 left.remove(other)
                 yield one.name, other.name
 
-    def _cut(self, program: p4.Program, service: Service, serving: list[_Piece]) -> list[_Piece] | None:
+    def _cut(
+        self, program: p4.Program, service: Service, serving: list[_GreedySegment]
+    ) -> list[_GreedySegment] | None:
         plain = PlainSplitter(program, Limits(self._model(self._pairs[0]), self._budget_bytes))
         stages = dict(self._bookings.occupancy().stages)
-        old_by_stop: dict[int, _Piece] = {}
+        old_by_stop: dict[int, _GreedySegment] = {}
         for piece in serving:
             if stops := plain.places_of([piece.landmark]) if piece.landmark else [plain.end]:
                 old_by_stop[stops[0]] = piece
-        pieces: list[_Piece] = []
+        pieces: list[_GreedySegment] = []
         first = 0
         for goal in sorted({*old_by_stop, plain.end}):
             old = old_by_stop.get(goal)
@@ -123,7 +125,7 @@ class GreedyPlacer:
 
     def _next_piece(
         self, plain: PlainSplitter, first: int, goal: int, near: str, stages: _Stages
-    ) -> tuple[int, _Piece] | None:
+    ) -> tuple[int, _GreedySegment] | None:
         """Place the steps from `first` towards `goal`, and say how far that got.
 
         All the steps go to the fullest pair that holds them. Failing that, as many as fit go to a scrap or an
@@ -137,7 +139,7 @@ class GreedyPlacer:
         whole = _segment(plain, first, goal)
         for pair in used:
             if layout := pack(whole.needs, self._model(pair), stages[pair[0]]):
-                return goal, _Piece(whole, pair, layout, _landmark(plain, goal))
+                return goal, _GreedySegment(whole, pair, layout, _landmark(plain, goal))
         empty = sorted(set(self._pairs) - set(used), key=lambda pair: (self._view.hops(pair[0], near), pair))
         for pair in (*used[::-1][:_SCRAPS_TRIED], *empty):
             found = self._fill(plain, first, goal, pair, stages.get(pair[0], ()))
@@ -148,7 +150,7 @@ class GreedyPlacer:
 
     def _fill(
         self, plain: PlainSplitter, first: int, goal: int, pair: _Pair, used: tuple[StageUse, ...]
-    ) -> tuple[int, _Piece] | None:
+    ) -> tuple[int, _GreedySegment] | None:
         """Take the cheapest of the last few cuts up to which the steps fit a pair."""
         model = self._model(pair)
         stops = sorted(
@@ -162,14 +164,14 @@ class GreedyPlacer:
         for stop in sorted(last_few, key=lambda stop: 0 if stop == goal else plain.cuts[stop].bytes):
             segment = _segment(plain, first, stop)
             if layout := pack(segment.needs, model, used):
-                return stop, _Piece(segment, pair, layout, _landmark(plain, stop))
+                return stop, _GreedySegment(segment, pair, layout, _landmark(plain, stop))
         return None
 
     def _model(self, pair: _Pair) -> SwitchModel:
         return self._fabric.switches[pair[0]].model
 
 
-def _segment(plain: PlainSplitter, first: int, stop: int) -> Segment:
+def _segment(plain: PlainSplitter, first: int, stop: int) -> SplitSegment:
     if stop == plain.end:
         return segment_of(plain.program_between(first, None))
     return segment_of(plain.program_between(first, stop), carried_bytes=plain.cuts[stop].bytes)

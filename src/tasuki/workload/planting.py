@@ -37,7 +37,7 @@ from tasuki.place import (
     gate,
     route,
 )
-from tasuki.place.network import View
+from tasuki.place.network import NetworkView
 
 _UNLIMITED = 1e9
 _MOST_MISSES = 12
@@ -193,7 +193,7 @@ def loadable_switches(fabric: Fabric) -> list[Switch]:
 
 
 def draw_routes(
-    view: View, chain: Chain, hosts: Sequence[Sequence[str]], random: Random
+    view: NetworkView, chain: Chain, hosts: Sequence[Sequence[str]], random: Random
 ) -> tuple[Route, ...]:
     """One route for each demand, through any copies, but through the owner where there are registers."""
     endpoints = {port.port: port.endpoint for port in chain.service.ports}
@@ -212,7 +212,7 @@ def draw_routes(
     return tuple(routes)
 
 
-def _walk(view: View, random: Random, start: str, goal: str) -> list[str]:
+def _walk(view: NetworkView, random: Random, start: str, goal: str) -> list[str]:
     """The nodes after `start` on a random shortest path of one link or more."""
     distances, index = view.distances(goal), view.network.index
     nodes = [start]

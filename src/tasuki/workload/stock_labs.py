@@ -9,9 +9,9 @@ import msgspec
 
 from tasuki.errors import InputError
 from tasuki.fabric import StockSwitch
-from tasuki.p4.faults import Place
+from tasuki.p4.faults import ErrorContext
 from tasuki.stock.base import CPU_PORT
-from tasuki.workload.containerlab import Node, read_lab
+from tasuki.workload.containerlab import LabNode, read_lab
 
 _TUTORIALS_FIRST_PORT, _BMV2_PORT = 50051, 9559
 _LOCAL = "127.0.0.1"
@@ -152,7 +152,7 @@ def _from_containerlab(document: Mapping[str, Any], switches: Collection[str]) -
     lab, servers, unseen = read_lab(document["topology"]), {}, []
     commands = {name: _command(lab.nodes[name]) for name in switches}
     for name, command in commands.items():
-        with Place("node", name):
+        with ErrorContext("node", name):
             if not lab.nodes[name].may_be_linux:
                 raise InputError("it is not of kind `linux`, and a stock fabric has only BMv2 switches")
             servers[name] = Server(
@@ -174,7 +174,7 @@ def _from_containerlab(document: Mapping[str, Any], switches: Collection[str]) -
     return StockLab(servers, cables, (guess,) if unseen else ())
 
 
-def _command(node: Node) -> str:
+def _command(node: LabNode) -> str:
     """Return what follows `simple_switch_grpc` in the node's commands, with no quotes or line breaks."""
     for command in (f"{node.entrypoint or ''} {node.cmd or ''}", *map(str, node.exec or ())):
         if (start := command.find("simple_switch_grpc")) >= 0:
@@ -186,7 +186,7 @@ def _option(pattern: str, command: str) -> str | None:
     return next(iter(re.findall(pattern, command)), None)
 
 
-def _address(node: Node, container: str, command: str) -> str:
+def _address(node: LabNode, container: str, command: str) -> str:
     """A published port works on every host, and a container's own address only on Linux."""
     port = _option(r"--grpc-server-addr[ =]+\S*:(\d+)", command) or str(_BMV2_PORT)
     published: Iterable[list[str]] = (str(each).removesuffix("/tcp").split(":") for each in node.ports or ())

@@ -26,7 +26,7 @@ from tasuki.fabric import (
     load_fabric,
     parse_document,
 )
-from tasuki.p4.faults import Place, find
+from tasuki.p4.faults import ErrorContext, find
 from tasuki.workload.containerlab import read_lab
 from tasuki.workload.fabrics import BUDGET_BYTES, MTU_BYTES
 from tasuki.workload.stock_labs import StockLab, read_stock_lab
@@ -38,7 +38,7 @@ _GO_TEMPLATE = re.compile(rb"^[^#\n]*?\{\{.*\}\}", re.MULTILINE)
 
 
 @dataclass(frozen=True, slots=True)
-class Topology:
+class SourceTopology:
     """Nodes are known by their source's own keys. A link's speed is None where the source has none."""
 
     name: str
@@ -92,7 +92,7 @@ class Topology:
         )
 
 
-def read_topology(source: str, *, stock: bool = False) -> Topology:
+def read_topology(source: str, *, stock: bool = False) -> SourceTopology:
     """`topohub:KEY`, a `.graphml` file, or else a file of the P4 tutorials, p4-utils or containerlab.
 
     With `stock`, the fabric is to have the lab's own switches.
@@ -120,7 +120,7 @@ def read_topology(source: str, *, stock: bool = False) -> Topology:
         raise InputError(f"{error} Line {line} is of a Go template, which must be filled in first.") from None
 
 
-def _from_document(document: Mapping[str, Any], path: Path) -> Topology:
+def _from_document(document: Mapping[str, Any], path: Path) -> SourceTopology:
     try:
         match document:
             case {"topology": {"nodes": _} as lab}:
@@ -136,7 +136,7 @@ def _from_document(document: Mapping[str, Any], path: Path) -> Topology:
     )
 
 
-def _with_stock_lab(topology: Topology, document: Mapping[str, Any], path: Path) -> Topology:
+def _with_stock_lab(topology: SourceTopology, document: Mapping[str, Any], path: Path) -> SourceTopology:
     switches = [node for node in topology.labels if node not in topology.hosts]
     try:
         return replace(topology, stock=read_stock_lab(document, switches))
@@ -144,7 +144,7 @@ def _with_stock_lab(topology: Topology, document: Mapping[str, Any], path: Path)
         raise InputError(f"{path} cannot be read as a lab of stock switches: {error}.") from error
 
 
-def _from_topohub(key: str) -> Topology:
+def _from_topohub(key: str) -> SourceTopology:
     import topohub
 
     try:
@@ -154,10 +154,12 @@ def _from_topohub(key: str) -> Topology:
             f"topohub has no {key!r}. Its keys look like topozoo/Abilene and sndlib/polska."
         ) from None
     labels = {str(node["id"]): str(node.get("name") or node["id"]) for node in graph["nodes"]}
-    return Topology(key, labels, tuple((str(e["source"]), str(e["target"]), None) for e in graph["edges"]))
+    return SourceTopology(
+        key, labels, tuple((str(e["source"]), str(e["target"]), None) for e in graph["edges"])
+    )
 
 
-def _from_graphml(path: Path) -> Topology:
+def _from_graphml(path: Path) -> SourceTopology:
     """Reads the Topology Zoo's `label` and `LinkSpeedRaw`, and our own `role`, `domain` and `mbps`."""
     try:
         graphs = rustworkx.read_graphml(str(path))
@@ -167,7 +169,7 @@ def _from_graphml(path: Path) -> Topology:
         raise InputError(f"{path} has {len(graphs)} graphs, and a topology is one.")
     graph = graphs[0]
     nodes = {str(index): graph[index] for index in graph.node_indices()}
-    return Topology(
+    return SourceTopology(
         path.stem,
         {key: str(node.get("label") or node["id"]) for key, node in nodes.items()},
         tuple((str(a), str(b), _speed_mbps(edge)) for a, b, edge in graph.weighted_edge_list()),
@@ -183,10 +185,10 @@ def _speed_mbps(edge: Mapping[str, Any]) -> float | None:
         raise InputError(f"A link's speed is not a number: {error}.") from error
 
 
-def _from_containerlab(name: str, topology: object) -> Topology:
+def _from_containerlab(name: str, topology: object) -> SourceTopology:
     lab = read_lab(topology)
     links = tuple((a, b, None) for a, b in lab.links)
-    return Topology(name, {node: node for node in lab.nodes}, links, lab.hosts, guesses=lab.notes)
+    return SourceTopology(name, {node: node for node in lab.nodes}, links, lab.hosts, guesses=lab.notes)
 
 
 class _LinkOptions(msgspec.Struct):
@@ -205,17 +207,17 @@ class _Mininet(msgspec.Struct):
     default_bw: float | None = None
 
 
-def _from_mininet(name: str, network: _Mininet) -> Topology:
+def _from_mininet(name: str, network: _Mininet) -> SourceTopology:
     """A link's ends are followed by its delay and speed in the tutorials, and by its options in p4-utils."""
     labels = {node: node for node in (*network.hosts, *network.switches, *network.routers)}
     links = []
     for number, (source, target, *rest) in enumerate(network.links):
-        with Place(f"links[{number}]"):
+        with ErrorContext(f"links[{number}]"):
             options = rest[0] if rest and isinstance(rest[0], dict) else {"bw": rest[1]} if rest[1:] else {}
             speed = msgspec.convert(options, _LinkOptions, strict=False).bw
             ends = _node_at(source, labels), _node_at(target, labels)
         links.append((*ends, speed or network.default.bw or network.default_bw))
-    return Topology(name, labels, tuple(links), frozenset(network.hosts))
+    return SourceTopology(name, labels, tuple(links), frozenset(network.hosts))
 
 
 def _node_at(end: object, labels: Mapping[str, str]) -> str:
@@ -241,7 +243,7 @@ class _SavedNetwork(msgspec.Struct):
     edges: list[_SavedLink] = []
 
 
-def _from_saved_network(name: str, network: _SavedNetwork) -> Topology:
+def _from_saved_network(name: str, network: _SavedNetwork) -> SourceTopology:
     """The bridge by which controllers reach the CPU ports is left out."""
     labels = {node.id: node.id for node in network.nodes if node.id != _CPU_BRIDGE}
     links = tuple(
@@ -249,7 +251,7 @@ def _from_saved_network(name: str, network: _SavedNetwork) -> Topology:
         for link in (*network.links, *network.edges)
         if _CPU_BRIDGE not in (link.source, link.target)
     )
-    return Topology(name, labels, links, frozenset(node.id for node in network.nodes if node.is_host))
+    return SourceTopology(name, labels, links, frozenset(node.id for node in network.nodes if node.is_host))
 
 
 def _legal_names(labels: Mapping[str, str]) -> dict[str, str]:

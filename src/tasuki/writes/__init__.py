@@ -14,20 +14,20 @@ rates         how fast a tenant may write
 ```
 """
 
-from tasuki.writes.deployment import DeploymentWrites, Kept
+from tasuki.writes.deployment import DeploymentWrites, KeptEntries
 from tasuki.writes.log import compact, origin_of
 from tasuki.writes.rates import Rates
-from tasuki.writes.requests import Repeatable, Write, Written
+from tasuki.writes.requests import Repeatable, Write, WriteOutcome
 from tasuki.writes.writer import Writer
 
 __all__ = [
     "DeploymentWrites",
-    "Kept",
+    "KeptEntries",
     "Rates",
     "Repeatable",
     "Write",
+    "WriteOutcome",
     "Writer",
-    "Written",
     "compact",
     "origin_of",
 ]

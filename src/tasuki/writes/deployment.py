@@ -8,24 +8,24 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
-from tasuki.entries import Catalog, Change, Contents, Kind, Rejection, Schema, Space, View
+from tasuki.entries import Catalog, Contents, ContentsView, ItemChange, ItemKind, Rejection, Schema, Space
 from tasuki.entries.drift import Drift, drift_from
-from tasuki.entries.edits import Edit, Merged, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Serving, SetAside
 from tasuki.entries.items import ORDER_BITS, encode
 from tasuki.entries.merging import merge, writes_in
-from tasuki.entries.runs import Run
+from tasuki.entries.runs import UpdateRun
 from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
 from tasuki.rollout.model.heritage import HeritageChangedError
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
-from tasuki.writes.log import Head, Receipt, Stored
+from tasuki.writes.log import LogHead, StoredWrites, WriteReceipt
 from tasuki.writes.replaying import log_without, replay
-from tasuki.writes.requests import Repeatable, Write, Written
+from tasuki.writes.requests import Repeatable, Write, WriteOutcome
 from tasuki.writes.two_banks import TwoBanks, shared_tables
-from tasuki.writes.versions import JointTransaction, Version
+from tasuki.writes.versions import JointTransaction, VersionEntries
 
 KEPT_RECEIPTS = 256
 """How many receipts are kept, besides the receipts of writes that are not yet compacted."""
@@ -35,7 +35,7 @@ StoreChanges = dict[str, bytes | None]
 
 
 @dataclass(frozen=True, slots=True)
-class Kept:
+class KeptEntries:
     """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from.
 
     `clones` names the tables of sessions that its split may not leave out, since the log has sessions or
@@ -62,7 +62,7 @@ class DeploymentWrites:
     of them may be under way, and nothing else may look at the entries meanwhile.
     """
 
-    def __init__(self, deployment: str, stored: Stored, keys_in_use: Container[str] = ()) -> None:
+    def __init__(self, deployment: str, stored: StoredWrites, keys_in_use: Container[str] = ()) -> None:
         """`keys_in_use` are those of the requests that are under way at any time. Their receipts stay."""
         self.id, self._keys_in_use = deployment, keys_in_use
         self.revision = stored.head.revision
@@ -93,7 +93,7 @@ class DeploymentWrites:
         self.listeners = frozenset(stored.head.listeners)
         self._opened: dict[int, _Opened] = {}
         """The numbers of enums' members on which the `releases` disagree."""
-        self._versions: list[Version] = []
+        self._versions: list[VersionEntries] = []
         """The versions of `releases`, the latest first, once they are open."""
         self._abandoned: JointTransaction | None = None
         """A write that was left half decided. The entries are not open until it has been rolled back."""
@@ -104,10 +104,10 @@ class DeploymentWrites:
         self._two_banks: list[TwoBanks] | None = None
         self._timed: defaultdict[Space, TimedWrites] = defaultdict(TimedWrites)
         self._branches = stored.head.branches
-        self._decided: dict[int, dict[Space, list[Change]]] = {}
-        self._saving: tuple[int, dict[int, Record]] | None = None
+        self._decided: dict[int, dict[Space, list[ItemChange]]] = {}
+        self._saving: tuple[int, dict[int, FeedRecord]] | None = None
         self._to_store: StoreChanges = {}
-        self._is_head_stored = stored.head != Head()
+        self._is_head_stored = stored.head != LogHead()
         self.live_since: deque[tuple[float, int]] = deque()
         """Some times, and the revision that was live at each."""
 
@@ -138,7 +138,7 @@ class DeploymentWrites:
     def _drop(self, lineage: int) -> None:
         if self._saving and (unsaved := self._saving[1].pop(lineage, None)):
             self._to_store[log.record_key(self.id, lineage, unsaved.revision)] = None
-        for record in self.logs.pop(lineage, log.Log()).records:
+        for record in self.logs.pop(lineage, log.WriteLog()).records:
             self._to_store[log.record_key(self.id, lineage, record.revision)] = None
         self._opened.pop(lineage, None)
         self._decided.pop(lineage, None)
@@ -200,29 +200,31 @@ class DeploymentWrites:
                 contents = yield from self._replay(lineage, catalog)
             self._opened[lineage] = _Opened(catalog, contents)
         if self.releases is releases:
-            versions: dict[tuple[str, int], Version] = {}
+            versions: dict[tuple[str, int], VersionEntries] = {}
             for release in reversed(releases):
                 name, lineage = release.build.catalog, release.build.lineage
                 label, contents = (
                     f"version {release.version}, which still serves",
                     self._opened[lineage].contents,
                 )
-                versions.setdefault((name, lineage), Version(label, catalogs[name].schema, lineage, contents))
+                versions.setdefault(
+                    (name, lineage), VersionEntries(label, catalogs[name].schema, lineage, contents)
+                )
             self._versions = list(versions.values())
 
     def _replay(self, lineage: int, catalog: Catalog) -> Generator[None, None, Contents]:
         return replay(catalog, self._all_records(lineage))
 
-    def _all_records(self, lineage: int) -> list[Record]:
+    def _all_records(self, lineage: int) -> list[FeedRecord]:
         records = list(self.logs[lineage].records) if lineage in self.logs else []
         if self._saving and lineage in self._saving[1]:
             records.append(self._saving[1][lineage])
         return [*records, log.record_of(self.revision, self._decided.get(lineage, {}))]
 
-    def view(self, release: Release) -> View:
+    def view(self, release: Release) -> ContentsView:
         """Give the entries of one of `releases`."""
         contents = self._opened[release.build.lineage].contents
-        return View(self.catalogs[release.build.catalog].schema, contents, self._timed)
+        return ContentsView(self.catalogs[release.build.catalog].schema, contents, self._timed)
 
     # Tables that hold two banks
 
@@ -302,7 +304,9 @@ class DeploymentWrites:
     def catalog_of(self, version: int) -> Catalog:
         return self._opened_for(version).catalog
 
-    def merge(self, origin: int, edit: Edit, *, on_a_copy: bool = False) -> Generator[None, None, Merged]:
+    def merge(
+        self, origin: int, edit: EntriesEdit, *, on_a_copy: bool = False
+    ) -> Generator[None, None, Merged]:
         """Merge an edit into version `origin`. `on_a_copy`, writes may go on between the steps."""
         opened = self._opened_for(origin)
         return merge(opened.catalog, opened.contents.copy_to_read() if on_a_copy else opened.contents, edit)
@@ -344,7 +348,7 @@ class DeploymentWrites:
             holders = [other for other in sharing if other.can_hold(space)]
             return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
 
-        notes = {space for space in written if space.kind is Kind.NOTE}
+        notes = {space for space in written if space.kind is ItemKind.NOTE}
         if notes or merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
             records = yield from log_without(self._log_of(lineage), merged.cut_off | notes, merged.patched)
             lineage = self._branch(lineage, schema, records)
@@ -370,10 +374,10 @@ class DeploymentWrites:
         if coming and coming[0] not in self._lineages_in_use:
             self._drop(coming[0])
 
-    def _log_of(self, lineage: int) -> list[Record]:
+    def _log_of(self, lineage: int) -> list[FeedRecord]:
         return [record for record in self._all_records(lineage) if record.changes]
 
-    def _branch(self, lineage: int, schema: Schema, records: list[Record]) -> int:
+    def _branch(self, lineage: int, schema: Schema, records: list[FeedRecord]) -> int:
         """Begin a lineage with these records. No version may name it before the next save has returned."""
         self._branches += 1
         branch = log.branch_number(lineage, self._branches)
@@ -395,7 +399,7 @@ class DeploymentWrites:
 
     # Deciding
 
-    def decide(self, write: Write) -> Generator[None, None, Written]:
+    def decide(self, write: Write) -> Generator[None, None, WriteOutcome]:
         """Apply a write to the entries in memory. It may be answered once its revision is saved and live."""
         if write.repeatable:
             self.require_unused(write.repeatable)
@@ -422,11 +426,11 @@ class DeploymentWrites:
             self.writes[log.origin_of(latest.build.lineage)] += 1
         if write.repeatable and (changes or rejections or write.progress):
             key, request = write.repeatable.key, write.repeatable.request
-            receipt = Receipt.of(
+            receipt = WriteReceipt.of(
                 request, latest.version, revision if changes else 0, rejections, write.progress
             )
             self._keep_receipt(key, structs.replace(receipt, leaves_cells=write.leaves_cells))
-        return Written(latest.version, self.revision, rejections, write.progress)
+        return WriteOutcome(latest.version, self.revision, rejections, write.progress)
 
     def _growth_bytes(self, transaction: JointTransaction) -> int:
         """Return the bytes of the rows by which runs make a table larger than it has been in this term.
@@ -450,16 +454,16 @@ class DeploymentWrites:
     def has_receipt(self, key: str) -> bool:
         return key in self._receipts
 
-    def earlier_answer(self, repeatable: Repeatable) -> Written | None:
+    def earlier_answer(self, repeatable: Repeatable) -> WriteOutcome | None:
         """Find what a request was answered before."""
         receipt = self._receipts.get(repeatable.key)
         if receipt is None or receipt.request != repeatable.request:
             return None
-        return Written(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
+        return WriteOutcome(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
 
     def note_progress(self, repeatable: Repeatable, progress: bytes, *, leaves_cells: bool = False) -> None:
         """Record how far a request has come beyond its entries."""
-        receipt = Receipt(repeatable.request, self.latest.version, 0, {}, progress)
+        receipt = WriteReceipt(repeatable.request, self.latest.version, 0, {}, progress)
         self._keep_receipt(repeatable.key, structs.replace(receipt, leaves_cells=leaves_cells))
 
     def forget_old_notes(self, now_s: float) -> None:
@@ -478,7 +482,7 @@ class DeploymentWrites:
 
     def without_entries(self) -> "DeploymentWrites":
         """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
-        return DeploymentWrites(self.id, Stored(receipts=self._receipts), self._keys_in_use)
+        return DeploymentWrites(self.id, StoredWrites(receipts=self._receipts), self._keys_in_use)
 
     def note_election_ids(
         self, highest: Mapping[str, str], vacant: frozenset[str], configs: Mapping[str, bytes]
@@ -490,7 +494,7 @@ class DeploymentWrites:
         self.listeners = roles
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
 
-    def _keep_receipt(self, key: str, receipt: Receipt) -> None:
+    def _keep_receipt(self, key: str, receipt: WriteReceipt) -> None:
         self._receipts[key] = receipt
         if not receipt.revision:
             self._noted_s.pop(key, None)
@@ -512,10 +516,10 @@ class DeploymentWrites:
         if self._coming and (opened := self._opened.get(self._coming[0])):
             lineage, schema = self._coming
             label = "the version that is being admitted"
-            others.append(Version(label, schema, lineage, opened.contents, is_older=False))
+            others.append(VersionEntries(label, schema, lineage, opened.contents, is_older=False))
         return JointTransaction(latest, others, self._two_banks or ())
 
-    def _note(self, revision: int, changes: Mapping[int, Mapping[Space, list[Change]]]) -> None:
+    def _note(self, revision: int, changes: Mapping[int, Mapping[Space, list[ItemChange]]]) -> None:
         self.revision = revision
         for lineage in changes.keys() & self._opened.keys():
             decided = self._decided.setdefault(lineage, defaultdict(list))
@@ -534,7 +538,7 @@ class DeploymentWrites:
         if changes or self.revision > self.feeding.revision:
             floors = {lineage: each.floor for lineage, each in self.logs.items() if each.floor}
             counts = dict(self.writes)
-            head = Head(
+            head = LogHead(
                 self.revision,
                 floors,
                 counts,
@@ -566,7 +570,7 @@ class DeploymentWrites:
         has_notes = self._undated or len(self._noted_s) > KEPT_RECEIPTS
         return not (self.revision or self.has_garbage or has_notes or self.feeding.awaits_ended_routes)
 
-    def replace_records(self, lineage: int, floor: int, compacted: list[Record]) -> None:
+    def replace_records(self, lineage: int, floor: int, compacted: list[FeedRecord]) -> None:
         for revision, record in self.logs[lineage].replace(floor, compacted).items():
             self._to_store[log.record_key(self.id, lineage, revision)] = encode(record) if record else None
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
@@ -584,11 +588,11 @@ def _apply_all(
     """
     rejections, index = dict[int, Rejection](), 0
     for part in write.updates:
-        if isinstance(part, Run) and transaction.apply_run(part, first_order + index):
+        if isinstance(part, UpdateRun) and transaction.apply_run(part, first_order + index):
             index += len(part.keys)
             yield
             continue
-        for update in part.updates() if isinstance(part, Run) else [part]:
+        for update in part.updates() if isinstance(part, UpdateRun) else [part]:
             place = write.places[index] if write.places else index
             if isinstance(update, Rejection):
                 rejection: Rejection | None = update

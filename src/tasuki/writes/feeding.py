@@ -28,7 +28,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from tasuki.forwarding import Run
-from tasuki.forwarding.feeds import Fed, Feed, Record, piece_of
+from tasuki.forwarding.feeds import Fed, Feed, FeedRecord, piece_of
 from tasuki.rollout import (
     AdminState,
     Build,
@@ -43,9 +43,9 @@ from tasuki.rollout import (
     ports_at,
     still_carrying,
 )
-from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
+from tasuki.writes.log import RECORD_OVERHEAD_BYTES, WriteLog, tables_in
 from tasuki.writes.sharded import ShardedLog
-from tasuki.writes.suspects import Suspects
+from tasuki.writes.suspects import SuspectWrites
 
 RETRY_S = 0.25
 _MOST_DOUBLINGS = 4
@@ -103,7 +103,7 @@ class _Audience:
 
     generation: Generation
     build: Build
-    log: Log
+    log: WriteLog
     hosts: dict[tuple[str, int], _Host]
     joined_at: int | None
     is_lagging: bool
@@ -165,7 +165,7 @@ class _Audience:
         """Return the last revision that its hosts can be fed."""
         return self.log.end if isinstance(self.log, ShardedLog) else durable
 
-    def note_logged(self, records: Iterable[Record], end: int) -> None:
+    def note_logged(self, records: Iterable[FeedRecord], end: int) -> None:
         """Take in records that have just been added to its log."""
         changed = {table: record.revision for record in records for table in tables_in(record)}
         for host in self.hosts.values():
@@ -229,7 +229,7 @@ class Feeding:
     While it `is_idle`, only a write or an answer can give it anything to send.
     """
 
-    def __init__(self, revision: int, logs: Mapping[int, Log]) -> None:
+    def __init__(self, revision: int, logs: Mapping[int, WriteLog]) -> None:
         self.revision = revision
         self.is_ahead = self.is_idle = False
         self.wanted_floor = 0
@@ -245,7 +245,7 @@ class Feeding:
         self._ended: set[int] = set()
         """The generations that packets may enter and no write reaches: a restore's, or a former user's."""
         self._numbers = itertools.count()
-        self.suspects = Suspects()
+        self.suspects = SuspectWrites()
 
     @property
     def live(self) -> int:
@@ -369,7 +369,7 @@ class Feeding:
         joined_at = None if is_lagging else 0
         return _Audience(generation, build, log, hosts, joined_at, is_lagging, not self._has_followed)
 
-    def _log_for(self, build: Build) -> Log:
+    def _log_for(self, build: Build) -> WriteLog:
         source, tables = self._logs[build.lineage], build.sharding.tables
         if not tables:
             return source
@@ -379,13 +379,13 @@ class Feeding:
                 return log
         return ShardedLog(source=source, tables=tables, catalog=build.catalog)
 
-    def note_divided(self, log: ShardedLog, records: list[Record], through: int) -> None:
+    def note_divided(self, log: ShardedLog, records: list[FeedRecord], through: int) -> None:
         log.extend(records, through)
         for audience in self._audiences.values():
             if audience.log is log:
                 audience.note_logged(records, through)
 
-    def note_durable(self, revision: int, records: Mapping[int, Record]) -> None:
+    def note_durable(self, revision: int, records: Mapping[int, FeedRecord]) -> None:
         """These records, by lineage, have just been added to their logs."""
         self.revision = revision
         for audience in self._audiences.values():
@@ -426,7 +426,7 @@ class Feeding:
             end = audience.end(self.revision)
             host.covered = end if host.through >= host.needs else max(host.covered, host.through)
 
-    def _begin(self, host: _Host, fed: Fed, log: Log) -> None:
+    def _begin(self, host: _Host, fed: Fed, log: WriteLog) -> None:
         self.is_ahead |= fed.through > (
             self.revision if host.node in self._fed_nodes else self._stored_revision
         )
@@ -502,7 +502,7 @@ class Feeding:
         if audience.is_lagging and self._serving and self._serving.is_failing():
             audience.is_lagging = not audience.is_level_with(self._serving, audience.joined_at)
 
-    def _is_due(self, host: _Host, log: Log, stamp: int, now_s: float) -> bool:
+    def _is_due(self, host: _Host, log: WriteLog, stamp: int, now_s: float) -> bool:
         if host.under_way is not None:
             return not host.sent_s <= now_s < host.retry_s  # The clock may have been set back.
         if host.through is None:
@@ -528,7 +528,7 @@ class Feeding:
         for record in audience.log.after(max(host.through, host.covered)):
             changes = {space: each for space, each in record.changes.items() if space.name in host.tables}
             if changes:
-                records.append(Record(record.revision, changes))
+                records.append(FeedRecord(record.revision, changes))
                 size_bytes += records[-1].size_bytes + RECORD_OVERHEAD_BYTES
             if size_bytes >= (
                 CATCH_UP_FEED_BYTES if audience.joined_at is None or host.is_absent else FEED_BYTES
@@ -542,7 +542,7 @@ class Feeding:
         )
 
 
-def _before_its_next_record(host: _Host, log: Log, revision: int) -> int:
+def _before_its_next_record(host: _Host, log: WriteLog, revision: int) -> int:
     """Return how far beyond a revision a host can be brought without applying anything."""
     for record in log.after(revision):
         if not host.tables.isdisjoint(tables_in(record)):

@@ -25,7 +25,7 @@ _LARGE_SHARE, _LOT_SHARE = 1 / 3, 1 / 1000
 
 
 @dataclass(slots=True)
-class _History:
+class _WriteHistory:
     """`lots` has the last revision and the size of each run of writes.
 
     No packet is older than `floor` once the generations up to `last_generation` have closed.
@@ -48,13 +48,13 @@ class Histories:
 
     def __init__(self, most_bytes: int) -> None:
         self._most_bytes = most_bytes
-        self._histories: dict[str, _History] = {}
+        self._histories: dict[str, _WriteHistory] = {}
         self._bytes: Counter[str] = Counter()  # By owner.
         self.large: dict[str, None] = {}
         """The deployments whose histories are being forgotten early."""
 
     def note(self, deployment: str, owner: str, revision: int, size_bytes: int) -> None:
-        history = self._histories.setdefault(deployment, _History(owner))
+        history = self._histories.setdefault(deployment, _WriteHistory(owner))
         is_last_small = history.lots and history.lots[-1][1] < _LOT_SHARE * self._most_bytes
         history.lots.append((revision, size_bytes + (history.lots.pop()[1] if is_last_small else 0)))
         history.size_bytes += size_bytes

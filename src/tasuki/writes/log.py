@@ -17,9 +17,9 @@ from operator import attrgetter
 
 import msgspec
 
-from tasuki.entries import Change, Changes, Code, Kind, Rejection, Space
+from tasuki.entries import Changes, Code, ItemChange, ItemKind, Rejection, Space
 from tasuki.entries.items import are_surely_all_new, count_and_start, decode_changes, encode
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 from tasuki.forwarding.packets import REVISIONS
 
 RECORD_OVERHEAD_BYTES = 128
@@ -47,20 +47,20 @@ def revision_after(revision: int) -> int:
     return revision + (1 if (revision + 1) % REVISIONS else 2)  # To a packet, a multiple is no revision.
 
 
-def record_of(revision: int, changes: Changes) -> Record:
-    return Record(revision, {space: encode(each) for space, each in changes.items() if each})
+def record_of(revision: int, changes: Changes) -> FeedRecord:
+    return FeedRecord(revision, {space: encode(each) for space, each in changes.items() if each})
 
 
-def tables_in(record: Record) -> set[str]:
+def tables_in(record: FeedRecord) -> set[str]:
     """Return the tables that a record changes. Members and groups reach packets only through rows."""
-    return {space.name for space in record.changes if space.kind in (Kind.ROW, Kind.DEFAULT)}
+    return {space.name for space in record.changes if space.kind in (ItemKind.ROW, ItemKind.DEFAULT)}
 
 
 @dataclass(slots=True)
-class Log:
+class WriteLog:
     """Durable records, oldest first. Records up to `floor` are compacted: only their net effect is kept."""
 
-    records: list[Record] = field(default_factory=list)
+    records: list[FeedRecord] = field(default_factory=list)
     floor: int = 0
     last_changed: dict[str, int] = field(default_factory=dict)
     """For each table, the revision of the last record that changes it."""
@@ -73,17 +73,17 @@ class Log:
     def is_empty(self) -> bool:
         return not (self.records or self.floor)
 
-    def append(self, record: Record) -> None:
+    def append(self, record: FeedRecord) -> None:
         self.records.append(record)
         if all(map(are_surely_all_new, record.changes.values())):
             self._only_inserting.add(record.revision)
         self.last_changed.update(dict.fromkeys(tables_in(record), record.revision))
 
-    def after(self, revision: int) -> Iterator[Record]:
+    def after(self, revision: int) -> Iterator[FeedRecord]:
         for index in range(self.count_through(revision), len(self.records)):
             yield self.records[index]
 
-    def through(self, revision: int) -> list[Record]:
+    def through(self, revision: int) -> list[FeedRecord]:
         return self.records[: self.count_through(revision)]
 
     def count_through(self, revision: int) -> int:
@@ -112,7 +112,7 @@ class Log:
         compact_bytes = sum(record.size_bytes for record in compact_records)
         return garbage_bytes >= max(_LEAST_COMPACTED_BYTES, compact_bytes // 2)
 
-    def replace(self, floor: int, compacted: list[Record]) -> dict[int, Record | None]:
+    def replace(self, floor: int, compacted: list[FeedRecord]) -> dict[int, FeedRecord | None]:
         """Replace the records up to `floor` with compacted ones. Return the differences, by revision."""
         old = {record.revision: record for record in self.through(floor)}
         new = {record.revision: record for record in compacted}
@@ -122,7 +122,7 @@ class Log:
         return {revision: new.get(revision) for revision in old if new.get(revision) != old[revision]}
 
 
-def _superseded_bytes(records: Sequence[Record], rewrites: Mapping[Space, int]) -> int:
+def _superseded_bytes(records: Sequence[FeedRecord], rewrites: Mapping[Space, int]) -> int:
     """Estimate the most bytes of some records that a number of later changes to each space can supersede.
 
     Nothing is decoded: a change is taken to have the mean size of its record, and the largest go first.
@@ -141,20 +141,20 @@ def _superseded_bytes(records: Sequence[Record], rewrites: Mapping[Space, int]) 
     return superseded_bytes
 
 
-def compact(records: Sequence[Record]) -> list[Record]:
+def compact(records: Sequence[FeedRecord]) -> list[FeedRecord]:
     """Keep only each key's last change, and drop the changes of a key that was inserted and deleted.
 
     A change stays in its own record unless the record has become small, so a large load is not written twice.
     """
-    last: dict[Space, dict[bytes, tuple[int, Change]]] = defaultdict(dict)
+    last: dict[Space, dict[bytes, tuple[int, ItemChange]]] = defaultdict(dict)
     for record in records:
         for space, encoded in record.changes.items():
             found = last[space]
             for change in decode_changes(encoded):
                 earlier = found.get(change.key)
                 is_new = earlier[1].is_new if earlier else change.is_new
-                found[change.key] = record.revision, Change(change.key, change.value, is_new)
-    kept: dict[int, list[tuple[Space, Change]]] = defaultdict(list)
+                found[change.key] = record.revision, ItemChange(change.key, change.value, is_new)
+    kept: dict[int, list[tuple[Space, ItemChange]]] = defaultdict(list)
     for space, found in last.items():
         for revision, change in found.values():
             if change.value is not None or not change.is_new:
@@ -162,10 +162,10 @@ def compact(records: Sequence[Record]) -> list[Record]:
     return _merged(kept)
 
 
-def _merged(kept: Mapping[int, list[tuple[Space, Change]]]) -> list[Record]:
+def _merged(kept: Mapping[int, list[tuple[Space, ItemChange]]]) -> list[FeedRecord]:
     """Join small neighbours, under the revision of the last of them."""
     records, last_revision = [], max(kept, default=0)
-    changes: dict[Space, list[Change]] = defaultdict(list)
+    changes: dict[Space, list[ItemChange]] = defaultdict(list)
     count = 0
     for revision in sorted(kept):
         for space, change in kept[revision]:
@@ -182,7 +182,7 @@ def _merged(kept: Mapping[int, list[tuple[Space, Change]]]) -> list[Record]:
 PREFIX = "entries:"
 
 
-class Head(msgspec.Struct, frozen=True):
+class LogHead(msgspec.Struct, frozen=True):
     """A deployment's last revision, each lineage's floor, and how many branches have been made.
 
     `writes` counts the writes made to the latest version, by the origin of its lineage. `election_ids` has
@@ -203,7 +203,7 @@ class Head(msgspec.Struct, frozen=True):
     role_configs: Mapping[str, bytes] = {}
 
 
-class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class WriteReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a request with an idempotency key was answered. `request` is the digest of what was sent.
 
     A request that does more than write entries keeps in `progress` how far it has come.
@@ -223,7 +223,7 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @classmethod
     def of(
         cls, request: str, version: int, revision: int, rejections: Mapping[int, Rejection], progress: bytes
-    ) -> "Receipt":
+    ) -> "WriteReceipt":
         places = sorted(rejections)
         explained = {place: rejections[place] for place in places[:_EXPLAINED_REJECTIONS]}
         codes = {place: rejections[place].code for place in places[_EXPLAINED_REJECTIONS:]}
@@ -253,12 +253,12 @@ def unpack_codes(packed: bytes) -> dict[int, int]:
 
 
 @dataclass(slots=True)
-class Stored:
+class StoredWrites:
     """All that the store holds of one deployment's writes. Receipts are by the digest of their key."""
 
-    head: Head = field(default_factory=Head)
-    logs: defaultdict[int, Log] = field(default_factory=lambda: defaultdict(Log))
-    receipts: dict[str, Receipt] = field(default_factory=dict)
+    head: LogHead = field(default_factory=LogHead)
+    logs: defaultdict[int, WriteLog] = field(default_factory=lambda: defaultdict(WriteLog))
+    receipts: dict[str, WriteReceipt] = field(default_factory=dict)
 
 
 def head_key(deployment: str) -> str:
@@ -273,18 +273,20 @@ def receipt_key(deployment: str, key: str) -> str:
     return f"{PREFIX}{deployment}:receipt:{key}"
 
 
-def load(values: Mapping[str, bytes]) -> dict[str, Stored]:
+def load(values: Mapping[str, bytes]) -> dict[str, StoredWrites]:
     """Pick the writes out of the store's ledger, by deployment."""
-    found: dict[str, Stored] = defaultdict(Stored)
+    found: dict[str, StoredWrites] = defaultdict(StoredWrites)
     for key in sorted(key for key in values if key.startswith(PREFIX)):
         deployment, kind, name = key.removeprefix(PREFIX).rsplit(":", 2)
         stored = found[deployment]
         if kind == "head":
-            stored.head = msgspec.msgpack.decode(values[key], type=Head)
+            stored.head = msgspec.msgpack.decode(values[key], type=LogHead)
         elif kind == "record":
-            stored.logs[int(name.partition(".")[0])].append(msgspec.msgpack.decode(values[key], type=Record))
+            stored.logs[int(name.partition(".")[0])].append(
+                msgspec.msgpack.decode(values[key], type=FeedRecord)
+            )
         else:
-            stored.receipts[name] = msgspec.msgpack.decode(values[key], type=Receipt)
+            stored.receipts[name] = msgspec.msgpack.decode(values[key], type=WriteReceipt)
     for stored in found.values():
         for lineage, floor in stored.head.floors.items():
             stored.logs[lineage].floor = floor

@@ -2,16 +2,16 @@
 
 from collections.abc import Generator, Mapping
 
-from tasuki.entries import Catalog, Change, Contents, Space
-from tasuki.entries.items import Step, decode_changes, encode, has_sources
+from tasuki.entries import Catalog, Contents, ItemChange, Space
+from tasuki.entries.items import WorkSlice, decode_changes, encode, has_sources
 from tasuki.entries.rows import Items
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 
 _CHANGES_IN_A_STEP = 2000
 
 
 def replay(
-    catalog: Catalog, records: list[Record], known: Mapping[Space, Items] | None = None
+    catalog: Catalog, records: list[FeedRecord], known: Mapping[Space, Items] | None = None
 ) -> Generator[None, None, Contents]:
     """Replay a log over a base. The entries of some plain spaces may already be `known`."""
     contents, known = Contents(), known or {}
@@ -25,8 +25,10 @@ def replay(
     return contents
 
 
-def _replay_changes(space: Space, changes: list[Change], contents: Contents) -> Generator[None, None, None]:
-    step = Step(_CHANGES_IN_A_STEP)
+def _replay_changes(
+    space: Space, changes: list[ItemChange], contents: Contents
+) -> Generator[None, None, None]:
+    step = WorkSlice(_CHANGES_IN_A_STEP)
     for start in range(0, len(changes), _CHANGES_IN_A_STEP):
         some = changes[start : start + _CHANGES_IN_A_STEP]
         plain = {each.key: each.value for each in some if each.value and not has_sources(each.value)}
@@ -41,8 +43,8 @@ def _replay_changes(space: Space, changes: list[Change], contents: Contents) -> 
 
 
 def log_without(
-    records: list[Record], spaces: set[Space], keys: Mapping[Space, set[bytes]]
-) -> Generator[None, None, list[Record]]:
+    records: list[FeedRecord], spaces: set[Space], keys: Mapping[Space, set[bytes]]
+) -> Generator[None, None, list[FeedRecord]]:
     """Return a log without its changes to some spaces, and to some keys of other spaces."""
     kept = []
     for record in records:
@@ -52,5 +54,5 @@ def log_without(
             changes |= {space: encode(others)} if others else {}
             yield
         if changes:
-            kept.append(Record(record.revision, changes))
+            kept.append(FeedRecord(record.revision, changes))
     return kept

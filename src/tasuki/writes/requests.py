@@ -48,7 +48,7 @@ class Write:
 
 
 @dataclass(frozen=True, slots=True)
-class Written:
+class WriteOutcome:
     """`rejections` are by the update's place in its request. An atomic write stops at the first."""
 
     version: int

@@ -11,24 +11,24 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 
-from tasuki.entries import Catalog, Change, Kind, Space
+from tasuki.entries import Catalog, ItemChange, ItemKind, Space
 from tasuki.entries.items import decode_changes
 from tasuki.entries.rows import Steps
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 from tasuki.p4 import Entry
 from tasuki.shards import Divider, TableShards
 from tasuki.shards.sharding import holders_of_the_default
-from tasuki.writes.log import Log
+from tasuki.writes.log import WriteLog
 
 
 @dataclass(slots=True, kw_only=True, eq=False)
-class ShardedLog(Log):
+class ShardedLog(WriteLog):
     """A log by shard, derived from `source` up to revision `end`.
 
     `catalog` names a blob with the source's base.
     """
 
-    source: Log
+    source: WriteLog
     tables: Mapping[str, TableShards]
     catalog: str
     end: int = 0
@@ -48,7 +48,7 @@ class ShardedLog(Log):
 
     def take_base(self, catalog: Catalog) -> None:
         for name, shards in self.tables.items():
-            base = catalog.base.get(Space(Kind.ROW, name), {})
+            base = catalog.base.get(Space(ItemKind.ROW, name), {})
             self._dividers[name] = Divider(catalog.schema.tables[name], shards, base)
 
     def open(self, tables: Set[str]) -> Steps[None]:
@@ -62,26 +62,26 @@ class ShardedLog(Log):
     def directories(self, tables: Set[str]) -> dict[str, tuple[Entry, ...]]:
         return {name: self._dividers[name].directory for name in self.tables.keys() & tables}
 
-    def divide(self, through: int) -> Steps[list[Record]]:
+    def divide(self, through: int) -> Steps[list[FeedRecord]]:
         """Return the records that `extend` needs next. The source must not be compacted beyond the last."""
         # Compaction replaces the list, and other records are only appended.
         records, divided = self.source.records, []
         for index in range(self.source.count_through(self.end), self.source.count_through(through)):
             changes: dict[Space, bytes] = {}
             for space, encoded in records[index].changes.items():
-                if space.name not in self.tables or space.kind not in (Kind.ROW, Kind.DEFAULT):
+                if space.name not in self.tables or space.kind not in (ItemKind.ROW, ItemKind.DEFAULT):
                     changes[space] = encoded
-                elif space.kind is Kind.DEFAULT:
+                elif space.kind is ItemKind.DEFAULT:
                     for name in holders_of_the_default(space.name, self.tables[space.name]):
                         changes[Space(space.kind, name)] = encoded
                 else:
                     earlier = partial(_changes_to, space, records, index)
                     by_shard = yield from self._dividers[space.name].divide(encoded, earlier)
                     changes |= {Space(space.kind, name): own for name, own in by_shard.items()}
-            divided.append(Record(records[index].revision, changes))
+            divided.append(FeedRecord(records[index].revision, changes))
         return divided
 
-    def extend(self, records: Sequence[Record], through: int) -> None:
+    def extend(self, records: Sequence[FeedRecord], through: int) -> None:
         if not self.end:
             self.floor = self.source.floor
         self.end = through
@@ -89,7 +89,7 @@ class ShardedLog(Log):
             self.append(record)
 
 
-def _changes_to(space: Space, records: Sequence[Record], count: int) -> Iterator[Change]:
+def _changes_to(space: Space, records: Sequence[FeedRecord], count: int) -> Iterator[ItemChange]:
     """Yield what the first `count` records do to a space."""
     for record in islice(records, count):
         if space in record.changes:

@@ -19,32 +19,32 @@ _WAITS_S = (0.0, 0.0, 10.0, 60.0, 600.0, 3600.0)
 SegmentOfRelease = tuple[int | None, int]
 
 
-class _Unanswered(NamedTuple):
+class _UnansweredFeed(NamedTuple):
     boot: str
     through: int
     earlier_tries: int
 
 
 @dataclass(slots=True)
-class _History:
+class _SwitchHistory:
     """`applied` and `suspect` are revisions. Copies that were fed side by side make one of `fatal_tries`."""
 
     applied: int = 0
     suspect: int = 0
     fatal_tries: int = 0
     restarted_s: float = 0.0
-    unanswered: dict[str, _Unanswered] = field(default_factory=dict)
+    unanswered: dict[str, _UnansweredFeed] = field(default_factory=dict)
 
     @property
     def wait_s(self) -> float:
         return _WAITS_S[min(self.fatal_tries, len(_WAITS_S) - 1)]
 
 
-class Suspects:
+class SuspectWrites:
     """Of one deployment, under one leader."""
 
     def __init__(self) -> None:
-        self._histories: defaultdict[SegmentOfRelease, _History] = defaultdict(_History)
+        self._histories: defaultdict[SegmentOfRelease, _SwitchHistory] = defaultdict(_SwitchHistory)
 
     @property
     def are_held_back(self) -> bool:
@@ -58,7 +58,7 @@ class Suspects:
     def note_sent(self, segment: SegmentOfRelease, node: str, boot: str, feed: Feed) -> None:
         if feed.records:
             history = self._histories[segment]
-            history.unanswered[node] = _Unanswered(boot, feed.through, history.fatal_tries)
+            history.unanswered[node] = _UnansweredFeed(boot, feed.through, history.fatal_tries)
 
     def note_answer(self, segment: SegmentOfRelease, node: str, applied: int) -> None:
         history = self._histories[segment]

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from tasuki.entries import (
     Code,
     Contents,
-    Kind,
+    ItemKind,
     Rejection,
     Schema,
     Space,
@@ -65,7 +65,7 @@ def shared_tables(
     for segment in build.chain.segments:
         if segment.id in other_segments:
             names.update(build.sharding.whole_name(table.name) for table in segment.needs.tables)
-    spaces = [Space(Kind.ROW, name) for name in sorted(names & schema.tables.keys())]
+    spaces = [Space(ItemKind.ROW, name) for name in sorted(names & schema.tables.keys())]
     banks = [TwoBanks(space, schema.capacity(space), contents, other_contents) for space in spaces]
     for each in banks:
         if shards := build.sharding.tables.get(each.space.name):

@@ -13,7 +13,7 @@ from tasuki.entries import (
     CheckedUpdate,
     Code,
     Contents,
-    Kind,
+    ItemKind,
     Rejection,
     Schema,
     Space,
@@ -26,8 +26,8 @@ from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import (
     SESSION_SPACES,
-    Change,
-    Step,
+    ItemChange,
+    WorkSlice,
     body_in,
     order_in,
     own_calls_in,
@@ -36,7 +36,7 @@ from tasuki.entries.items import (
 )
 from tasuki.entries.partial import completed, has_more_than_an_action
 from tasuki.entries.rows import rates_table
-from tasuki.entries.runs import Run
+from tasuki.entries.runs import UpdateRun
 from tasuki.entries.written_arguments import arguments_in, note_of, notes_of
 from tasuki.p4.key_conversion import CannotFollowError
 from tasuki.writes.two_banks import TwoBanks, take_room
@@ -59,7 +59,7 @@ _Step = tuple[Space, bytes, bytes | None, bytes | None]
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class Version:
+class VersionEntries:
     """A version's schema and its lineage's entries. `label` names it in a message."""
 
     label: str
@@ -84,8 +84,8 @@ class JointTransaction:
 
     def __init__(
         self,
-        latest: Version,
-        others: Sequence[Version],
+        latest: VersionEntries,
+        others: Sequence[VersionEntries],
         banks: Sequence[TwoBanks] = (),
     ) -> None:
         self._sizes_before = {each: each.size for each in banks}
@@ -93,7 +93,7 @@ class JointTransaction:
         self._own = Transaction(latest.contents)
         self._transactions = {version.lineage: Transaction(version.contents) for version in others}
         self._transactions[latest.lineage] = self._own
-        self._newest: dict[int, Version] = {}
+        self._newest: dict[int, VersionEntries] = {}
         for version in others:
             if version.lineage != latest.lineage:
                 self._newest.setdefault(version.lineage, version)
@@ -109,9 +109,9 @@ class JointTransaction:
             )
             for version in self._newest.values()
         }
-        self._differs: dict[tuple[Version, Space], bool] = {}
-        self._lacking: dict[tuple[Version, Space], set[str]] = {}
-        self._step = Step(_ITEMS_IN_A_STEP)
+        self._differs: dict[tuple[VersionEntries, Space], bool] = {}
+        self._lacking: dict[tuple[VersionEntries, Space], set[str]] = {}
+        self._step = WorkSlice(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
         self.size_bytes = self.unlogged_bytes = 0
         self.inserted_in_runs: list[tuple[Space, int, int]] = []
@@ -122,7 +122,7 @@ class JointTransaction:
         return self._own.contents
 
     def apply(self, update: CheckedUpdate, order: int) -> Generator[None, None, Rejection | None]:
-        """Carry out one update everywhere, or else nowhere. It yields after each `Step`."""
+        """Carry out one update everywhere, or else nowhere. It yields after each `WorkSlice`."""
         if (owned := self._why_owned(update.space)) or self._work_bytes > _MOST_WORK_BYTES:
             return owned or _TOO_LARGE
         update = completed(update, self._own.contents, self._latest.schema)
@@ -162,7 +162,7 @@ class JointTransaction:
                     self._count(space, value, -1)
         return rejection
 
-    def apply_run(self, run: Run, first_order: int) -> bool:
+    def apply_run(self, run: UpdateRun, first_order: int) -> bool:
         """Apply a whole run at once, if `apply` is sure to reject none of its updates.
 
         Otherwise change nothing, and return False.
@@ -249,7 +249,7 @@ class JointTransaction:
 
     def _padding_bytes(self, space: Space, value: bytes) -> int:
         """Return by how much a row is larger on a switch than is usual for a value of its size."""
-        if space.kind not in (Kind.ROW, Kind.DEFAULT):
+        if space.kind not in (ItemKind.ROW, ItemKind.DEFAULT):
             return 0
         widest = max(each.schema.row_bytes.get(space.name, 0) for each in (self._latest, *self._others))
         return max(0, widest - _USUAL_GROWTH * len(value))
@@ -266,7 +266,7 @@ class JointTransaction:
         """Return what has changed, by lineage."""
         return {lineage: each.changes() for lineage, each in self._transactions.items() if each.steps}
 
-    def written_among(self, space: Space, changes: list[Change]) -> list[Change]:
+    def written_among(self, space: Space, changes: list[ItemChange]) -> list[ItemChange]:
         """Leave out the latest version's rows that have changed only with their member or group."""
         marks = self._own.is_only_refreshed
         return [each for each in changes if not marks.get((space, each.key))] if marks else changes
@@ -290,7 +290,7 @@ class JointTransaction:
                     yield
         return None
 
-    def _key_in(self, version: Version, space: Space, key: bytes) -> bytes:
+    def _key_in(self, version: VersionEntries, space: Space, key: bytes) -> bytes:
         """Return the key that names the same item in another lineage, and there names no other."""
         there, back = self._followers[version]
         found = there.key(space, key, version.contents.spaces[space])
@@ -321,7 +321,7 @@ class JointTransaction:
                 return rejection
         return None
 
-    def _repeat_rates(self, version: Version, update: CheckedUpdate, order: int) -> Rejection | None:
+    def _repeat_rates(self, version: VersionEntries, update: CheckedUpdate, order: int) -> Rejection | None:
         """Give a row its rates in another lineage, which has its own cells for them."""
         try:
             key = self._key_in(version, update.space, update.key)
@@ -335,7 +335,9 @@ class JointTransaction:
             return transaction.apply_rates(structs.replace(update, key=key), version.schema, order)
         return None
 
-    def _copy(self, version: Version, space: Space, key: bytes, value: bytes | None) -> Rejection | None:
+    def _copy(
+        self, version: VersionEntries, space: Space, key: bytes, value: bytes | None
+    ) -> Rejection | None:
         """Give another lineage an item, and any member or group that it names and that lineage lacks."""
         transaction, contents = self._transactions[version.lineage], version.contents
         if value is None:
@@ -360,7 +362,7 @@ class JointTransaction:
         rejection = transaction.set(space, key, order_in(contents.get(space, key) or value), body)
         return rejection or self._require_fit([(space, key, None, contents.get(space, key))], version)
 
-    def _note_arguments(self, version: Version, space: Space, key: bytes, value: bytes | None) -> None:
+    def _note_arguments(self, version: VersionEntries, space: Space, key: bytes, value: bytes | None) -> None:
         """Record beside an older version's copy of a row which of its written arguments that lacks."""
         latest, notes = self._latest.schema, notes_of(space)
         if not version.is_older:
@@ -372,7 +374,7 @@ class JointTransaction:
         if note != version.contents.get(notes, key):
             self._transactions[version.lineage].put(notes, key, note)
 
-    def _require_fit(self, steps: Iterable[_Step], newest: Version) -> Rejection | None:
+    def _require_fit(self, steps: Iterable[_Step], newest: VersionEntries) -> Rejection | None:
         """Reject a lineage's steps if one of the versions that share it could not hold their items."""
         for space, key, _, value in steps if self._others else ():
             for version in self._others:
@@ -382,7 +384,7 @@ class JointTransaction:
         return None
 
     def _why_unfit(
-        self, version: Version, newest: Version, space: Space, key: bytes, value: bytes
+        self, version: VersionEntries, newest: VersionEntries, space: Space, key: bytes, value: bytes
     ) -> Rejection | None:
         origin, schema = newest.schema, version.schema
         if space in SESSION_SPACES:
@@ -399,5 +401,5 @@ class JointTransaction:
         return None
 
 
-def _does_not_fit(version: Version, why: str) -> Rejection:
+def _does_not_fit(version: VersionEntries, why: str) -> Rejection:
     return Rejection(Code.FAILED_PRECONDITION, f"it does not fit {version.label}: {why}")

@@ -3,8 +3,8 @@
 It does no I/O and has no clock. `control/tenants/writing.py` drives it with a store and sockets, and the
 simulator with neither. Call its methods as things happen, and then `advance`.
 
-One `Save` is under way at a time, and includes every tenant's writes since the previous save. No switch and
-no client hears of a write before its save has returned. Even a rejection waits for a save, since it may
+One `SaveWrites` is under way at a time, and includes every tenant's writes since the previous save. No switch
+and no client hears of a write before its save has returned. Even a rejection waits for a save, since it may
 depend on a write that is still on its way, or come from a leader that has been deposed.
 """
 
@@ -16,15 +16,15 @@ from dataclasses import dataclass, replace
 from itertools import islice
 
 from tasuki.errors import NotFoundError, UnavailableError
-from tasuki.forwarding.feeds import Fed, Feed, Record
+from tasuki.forwarding.feeds import Fed, Feed, FeedRecord
 from tasuki.rollout import Generation, Observed, Situation, Stage, buffers_begun_packets
 from tasuki.rollout.model.indexed import differences
-from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 from tasuki.writes.history import MOST_HISTORY_BYTES, Histories, is_fenced_off
-from tasuki.writes.log import Log
-from tasuki.writes.requests import Repeatable, Written
+from tasuki.writes.log import WriteLog
+from tasuki.writes.requests import Repeatable, WriteOutcome
 from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0
@@ -39,7 +39,7 @@ HISTORY_S = 30.0
 
 
 @dataclass(frozen=True, slots=True)
-class Save:
+class SaveWrites:
     """Store these changes atomically, and call `saved`.
 
     With no changes, confirm that the term is not over.
@@ -49,7 +49,7 @@ class Save:
 
 
 @dataclass(frozen=True, slots=True)
-class Send:
+class SendFeed:
     """Send a feed, which may be lost. Pass any answer to `hear`."""
 
     node: str
@@ -57,7 +57,7 @@ class Send:
 
 
 @dataclass(frozen=True, slots=True)
-class Answer:
+class AnswerWaiter:
     """Answer a waiter: its revision is live at every port except any `unreachable_ports`."""
 
     ticket: int
@@ -70,9 +70,9 @@ class Compact:
     """Give `log.compact` of the records to `compacted`, or None if that fails."""
 
     deployment: str
-    log: Log
+    log: WriteLog
     floor: int
-    records: list[Record]
+    records: list[FeedRecord]
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,7 +92,7 @@ class CaughtUp:
     """A generation is no longer `lagging`, so the planner should look again."""
 
 
-Output = Save | Send | Answer | Compact | Divide | CaughtUp
+Output = SaveWrites | SendFeed | AnswerWaiter | Compact | Divide | CaughtUp
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,7 +136,7 @@ class Writer:
         They are kept as long as other receipts.
         """
         self._owners: dict[int, DeploymentWrites] = {}
-        self._plans: Mapping[str, Plan] = {}
+        self._plans: Mapping[str, ReleasePlan] = {}
         self._changing: dict[str, None] = {}
         """The deployments with a pending or a superseded generation, or one that rides out an outage."""
         self._seen = Observed()
@@ -207,7 +207,7 @@ class Writer:
             if not self._keys_in_use[key]:
                 del self._keys_in_use[key]
 
-    def answer_of_a_predecessor(self, deployment: str, repeatable: Repeatable) -> Written | None:
+    def answer_of_a_predecessor(self, deployment: str, repeatable: Repeatable) -> WriteOutcome | None:
         """Find what a request wrote to a deleted deployment of the same name."""
         name = deployment.rpartition("@")[0]
         for writes in (*self._deployments.values(), *(each for _, each in self._deleted)):
@@ -297,7 +297,7 @@ class Writer:
             if plan is None:
                 continue
             if name not in self._deployments:
-                self._deployments[name] = DeploymentWrites(name, log.Stored(), self._keys_in_use)
+                self._deployments[name] = DeploymentWrites(name, log.StoredWrites(), self._keys_in_use)
             writes = self._deployments[name]
             if plan != earlier.get(name):
                 writes.follow(situation, plan.deployment, list(plan.generations))
@@ -341,7 +341,7 @@ class Writer:
             self.is_behind |= writes.feeding.is_ahead
             self._to_feed[writes.id] = None
 
-    def compacted(self, records: list[Record] | None) -> None:
+    def compacted(self, records: list[FeedRecord] | None) -> None:
         """The result is thrown away if a new host has begun to read the old records meanwhile."""
         job = self._compactions.pop(next(iter(self._compactions)))
         self._outputs += islice(self._compactions.values(), 1)
@@ -358,7 +358,7 @@ class Writer:
             writes.replace_records(lineage, job.floor, records)
             self._to_save[writes.id] = None
 
-    def divided(self, job: Divide, records: list[Record]) -> None:
+    def divided(self, job: Divide, records: list[FeedRecord]) -> None:
         job.log.is_dividing = False
         if writes := self._deployments.get(job.deployment):
             writes.feeding.note_divided(job.log, records, job.through)
@@ -386,7 +386,7 @@ class Writer:
                 each.is_dividing = True
                 self._outputs.append(Divide(writes.id, each, writes.feeding.revision))
         lagging = writes.feeding.lagging
-        self._outputs += [Send(node, feed) for node, feed in writes.feeding.feeds(self._situation, now_s)]
+        self._outputs += [SendFeed(node, feed) for node, feed in writes.feeding.feeds(self._situation, now_s)]
         if writes.feeding.suspects.are_held_back:
             self._failing.add(writes.id)
         if lagging and lagging != writes.feeding.lagging:
@@ -399,14 +399,14 @@ class Writer:
             reachable = writes.feeding.reachable if writes.feeding.unreachable_ports else live
         for waiter in self._not_live.pop(name, ()):
             if writes is None:
-                self._outputs.append(Answer(waiter.ticket, NotFoundError("The deployment is deleted.")))
+                self._outputs.append(AnswerWaiter(waiter.ticket, NotFoundError("The deployment is deleted.")))
             elif waiter.live <= live:
-                self._outputs.append(Answer(waiter.ticket))
+                self._outputs.append(AnswerWaiter(waiter.ticket))
             elif waiter.where_reachable and waiter.live <= reachable:
-                self._outputs.append(Answer(waiter.ticket, None, writes.feeding.unreachable_ports))
+                self._outputs.append(AnswerWaiter(waiter.ticket, None, writes.feeding.unreachable_ports))
             elif abs(now_s - waiter.since_s) > LONGEST_WAIT_S:
                 error = UnavailableError("The write is durable, but has not yet reached all its switches.")
-                self._outputs.append(Answer(waiter.ticket, error))
+                self._outputs.append(AnswerWaiter(waiter.ticket, error))
             else:
                 self._not_live[name].append(waiter)
 
@@ -417,7 +417,7 @@ class Writer:
             writes.forgotten_s = min(writes.forgotten_s, self._situation.now_s)
             changes.update(writes.begin_save())
         self._saving, self._unsaved, self._to_save = (self._unsaved, deployments), [], {}
-        self._outputs.append(Save(changes))
+        self._outputs.append(SaveWrites(changes))
 
     # Compacting
 
@@ -458,7 +458,7 @@ class Writer:
                 self._outputs.append(job)
 
 
-def _due_for_compacting(writes: DeploymentWrites, floor: int) -> Log | None:
+def _due_for_compacting(writes: DeploymentWrites, floor: int) -> WriteLog | None:
     """The log that has waited longest goes first, or one busy log would take every turn."""
     logs = sorted([*writes.feeding.sharded_logs, *writes.logs.values()], key=lambda each: each.floor)
     lacks_room = writes.feeding.may_lack_room

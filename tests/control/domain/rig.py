@@ -24,16 +24,16 @@ from tasuki.fabric import Endpoint, Fabric, Link, Port, Switch, needs_of, pack
 from tasuki.forwarding import (
     Binding,
     Deliver,
-    Entry,
     Forward,
-    Hop,
     Ingress,
     LoadedSegment,
+    NextHop,
     NodeConfig,
     NodeRoutes,
     Phase,
     Pipeline,
     Register,
+    RouteEntry,
     Run,
 )
 from tasuki.forwarding.entries import ordered_groups
@@ -86,8 +86,8 @@ def program(max_size: int = 4) -> p4.Program:
             "ethernet": p4.Header("ethernet", ethernet),
         },
         parser=p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("ethernet"),))}),
-        ingress=p4.Pipeline("marks", {"marks": table}),
-        egress=p4.Pipeline(),
+        ingress=p4.ControlFlow("marks", {"marks": table}),
+        egress=p4.ControlFlow(),
         deparser=("ethernet",),
         arrays={"hits": p4.Array("hits", "counter", 2), "seen": p4.Array("seen", "register", 4, 128)},
     )
@@ -108,10 +108,10 @@ def bank(mark: int, kinds=(0x800,)) -> str:
 
 def line_routes(generation: int, bank_digest: str, deliver_to: str | None = None) -> dict[str, NodeRoutes]:
     entries = {
-        "left": Entry(Ingress(1, (1.0,)), {0: (Hop("s0", 0),)}, ()),
-        "s0": Entry(Run(0, 1), {2: (Hop("s1", 0),)}, ("left",)),
-        "s1": Entry(Forward(), {0: (Hop("right", 0),)}, ("s0",)),
-        "right": Entry(Deliver(2), {}, ("s1",)),
+        "left": RouteEntry(Ingress(1, (1.0,)), {0: (NextHop("s0", 0),)}, ()),
+        "s0": RouteEntry(Run(0, 1), {2: (NextHop("s1", 0),)}, ("left",)),
+        "s1": RouteEntry(Forward(), {0: (NextHop("right", 0),)}, ("s0",)),
+        "right": RouteEntry(Deliver(2), {}, ("s1",)),
     }
     ports = (Port(1, "left", 101), Port(2, "right", 102, deliver_to))
     return {

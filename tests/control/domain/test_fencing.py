@@ -11,7 +11,7 @@ from tasuki.errors import ConflictError, ForbiddenError, InputError, Unavailable
 from tasuki.forwarding import Pipeline
 from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.wire.p4runtime.client import NodeClient
-from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, PrepareBanksOrder, pack
+from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, NodeChange, PrepareBanksOrder, pack
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.control.domain.rig import BLOBS, FABRIC, MODEL, NODES, bank, directory_of, line_routes, segment
 from tests.support.keyrings import keyring
@@ -52,7 +52,7 @@ async def test_a_bank_that_is_prepared_in_an_outage_is_held_only_once_a_change_a
         assert await asyncio.gather(*map(client.ask, orders)) == [b"false", b"true"]
         await outage
         assert not (await client.inventory()).banks
-        await client.write(Change(boot, 2, add_banks={key: b""}))
+        await client.write(NodeChange(boot, 2, add_banks={key: b""}))
         assert (await client.inventory()).banks == {key}
 
 
@@ -62,7 +62,7 @@ async def test_a_deposed_primary_can_change_nothing(directory, successor):
         before = await old.inventory()
         async with bidding(directory, *successor):
             with pytest.raises(ForbiddenError):
-                await old.write(Change(before.boot, 9))
+                await old.write(NodeChange(before.boot, 9))
         with pytest.raises(ForbiddenError):
             await old.reprogram(loading(before.boot, 9))
         assert await old.inventory() == before
@@ -73,7 +73,7 @@ async def test_a_node_remembers_the_highest_bid_after_its_bidder_has_gone(direct
         boot = (await gone.inventory()).boot
     async with bidding(directory, 1, 9) as late:
         with pytest.raises(ForbiddenError):
-            await late.write(Change(boot, 1))
+            await late.write(NodeChange(boot, 1))
 
 
 async def test_without_the_secret_no_bid_wins(directory):
@@ -83,17 +83,17 @@ async def test_without_the_secret_no_bid_wins(directory):
     ):
         boot = (await primary.inventory()).boot
         with pytest.raises(ForbiddenError):
-            await stranger.write(Change(boot, 1))
-        await primary.write(Change(boot, 1))
+            await stranger.write(NodeChange(boot, 1))
+        await primary.write(NodeChange(boot, 1))
 
 
 async def test_a_change_for_another_boot_or_an_older_revision_is_void(directory):
     async with bidding(directory, 1, 1) as client:
         boot = (await client.inventory()).boot
-        await client.write(Change(boot, 5))
+        await client.write(NodeChange(boot, 5))
         for stale_boot, revision in [("earlier", 6), (boot, 4)]:
             with pytest.raises(ConflictError):
-                await client.write(Change(stale_boot, revision))
+                await client.write(NodeChange(stale_boot, revision))
             with pytest.raises(ConflictError):
                 await client.reprogram(loading(stale_boot, revision))
         held = await client.inventory()
@@ -105,10 +105,10 @@ async def test_a_switch_checks_digests_and_skips_what_it_must_not_do_again(direc
         boot, key = (await client.inventory()).boot, BankKey("marker", bank(1))
         await client.reprogram(loading(boot, 1))
         with pytest.raises(InputError, match="digest"):
-            await client.write(Change(boot, 1, add_banks={key: BLOBS[bank(2)]}))
+            await client.write(NodeChange(boot, 1, add_banks={key: BLOBS[bank(2)]}))
         routes = tuple(pack(line_routes(generation, key.digest)["s0"]) for generation in (1, 2))
         banks = {key: BLOBS[key.digest]}
-        await client.write(Change(boot, 1, add_banks=banks, add_routes=routes, commits={"marker": (1,)}))
+        await client.write(NodeChange(boot, 1, add_banks=banks, add_routes=routes, commits={"marker": (1,)}))
         await client.reprogram(loading(boot, 1))
         assert (await client.inventory()).generations == {2}
 

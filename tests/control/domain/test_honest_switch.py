@@ -6,8 +6,8 @@ from dataclasses import replace
 import pytest
 
 from tasuki.errors import NotFoundError
-from tasuki.fabric import Layout
-from tasuki.forwarding import Deliver, Entry, Forward, Hop, Import, Phase, Pipeline, Register
+from tasuki.fabric import StageLayout
+from tasuki.forwarding import Deliver, Forward, Import, NextHop, Phase, Pipeline, Register, RouteEntry
 from tasuki.wire.p4runtime.externs import RegisterQuery
 from tests.control.domain.rig import BLOBS, MODEL, NODES, SEEN, bank, keep, line_routes, segment
 from tests.support.waiting import until
@@ -85,7 +85,7 @@ async def test_a_switch_keeps_its_counts_through_reprogramming(leader, hosts):
     [
         (lambda: [segment(f"copy{n}") for n in range(17)], "needs 17"),
         (lambda: [replace(segment(max_size=100_000), layout=segment().layout)], "SRAM blocks"),
-        (lambda: [replace(segment(), layout=Layout({}, {}))], "has no stage"),
+        (lambda: [replace(segment(), layout=StageLayout({}, {}))], "has no stage"),
         (lambda: [replace(segment(), program=keep(b"{"))], "program"),
     ],
     ids=["too many tables", "understated cost", "no layout", "not a program"],
@@ -109,10 +109,12 @@ def routes_on_s0(generation, bank_digest, **changes):
         (lambda: [routes_on_s0(2, bank(2, kinds=range(5)))], "marks"),
         (lambda: [routes_on_s0(2, bank(2, kinds=range(4)))], "together"),
         (lambda: [routes_on_s0(2, bank(2)), routes_on_s0(3, bank(3))], "3 banks"),
-        (lambda: [routes_on_s0(2, bank(11), entries=(Entry(Forward(), {}, ()),) * 8)], "9 entries"),
+        (lambda: [routes_on_s0(2, bank(11), entries=(RouteEntry(Forward(), {}, ()),) * 8)], "9 entries"),
         (lambda: [routes_on_s0(2, bank(11), first_tags=dict.fromkeys(NODES, 1))], "overlap"),
         (
-            lambda: [routes_on_s0(2, bank(11), entries=(Entry(Forward(), {0: (Hop("right", 0),)}, ()),))],
+            lambda: [
+                routes_on_s0(2, bank(11), entries=(RouteEntry(Forward(), {0: (NextHop("right", 0),)}, ()),))
+            ],
             "right",
         ),
     ],
@@ -133,7 +135,7 @@ async def test_a_write_that_breaks_a_limit_changes_nothing(leader, hosts, added,
 async def test_cells_beside_the_pipeline_are_reported_and_must_fit_its_free_sram(leader, hosts):
     def keeping(generation, blocks):
         cells = Register(f"other:{generation}", "cells", 32, 4096 * blocks)
-        entry = Entry(Import((cells,), is_cells_only=True), {}, ("left",), watched=True)
+        entry = RouteEntry(Import((cells,), is_cells_only=True), {}, ("left",), watched=True)
         return routes_on_s0(generation, bank(11), entries=(entry,))
 
     await leader.deploy(1, bank(11), hosts.address)
@@ -146,7 +148,7 @@ async def test_cells_beside_the_pipeline_are_reported_and_must_fit_its_free_sram
 
 async def test_a_write_whose_routes_are_refused_removes_nothing(leader, hosts):
     await leader.deploy(1, bank(11), hosts.address)
-    successor = routes_on_s0(2, bank(11), entries=(Entry(Deliver(7), {}, ()),))
+    successor = routes_on_s0(2, bank(11), entries=(RouteEntry(Deliver(7), {}, ()),))
     assert "port 7" in await leader.configure("s0", routes=(successor,))
     assert await hosts.pass_through() == [11]
 

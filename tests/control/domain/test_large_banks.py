@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.control.domain.driver import LARGE_BANK_BYTES
-from tasuki.emulator.device.tables import Tables
+from tasuki.emulator.device.tables import DeviceTables
 from tasuki.forwarding import Binding, Pipeline
 from tests.control.domain.rig import BLOBS, Leader, bank, keep, line_routes, nodes_in_this_process, segment
 from tests.support.waiting import until
@@ -28,13 +28,13 @@ def routes(deployment: str, generation: int, bank_digest: str):
 
 @pytest.fixture
 def large_banks_may_load(monkeypatch):
-    may_load, load = threading.Event(), Tables._load_bank
+    may_load, load = threading.Event(), DeviceTables._load_bank
 
     def load_when_allowed(tables, key, content, loader):
         assert len(content) < LARGE_BANK_BYTES or may_load.wait(60)
         return load(tables, key, content, loader)
 
-    monkeypatch.setattr(Tables, "_load_bank", load_when_allowed)
+    monkeypatch.setattr(DeviceTables, "_load_bank", load_when_allowed)
     yield may_load
     may_load.set()
 

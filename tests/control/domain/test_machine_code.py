@@ -8,7 +8,7 @@ import pytest
 from tasuki.emulator.device import compiling, loading
 from tasuki.emulator.loader import Loader
 from tasuki.forwarding import Phase, Pipeline, Run
-from tasuki.rollout.model.generation_records import Wait
+from tasuki.rollout.model.generation_records import BufferingGroup
 from tasuki.rollout.routing import generations
 from tasuki.rollout.routing.configs import NodeConfigs
 from tasuki.rollout.routing.router import MOST_BYTECODE_PPS
@@ -90,6 +90,6 @@ def test_a_failure_ends_a_drains_wait_for_machine_code():
     scene.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
     scene.until(lambda: (pending := scene.leader.state.pending("a")) and host not in pending.hosts[0])
     situation, waiting = scene.situation.draft(), scene.leader.state.pending("a")
-    situation.update_generation(scene.leader.state.current("a"), waits=(Wait(host, 0, 0, Run(0)),))
+    situation.update_generation(scene.leader.state.current("a"), waits=(BufferingGroup(host, 0, 0, Run(0)),))
     generations.advance(situation, scene.deployment("a"))
     assert waiting.awaits_machine_code and waiting.number not in situation.state.generations

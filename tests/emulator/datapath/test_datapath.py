@@ -21,9 +21,9 @@ from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
     ORIGIN_BYTES,
-    Event,
-    Exit,
+    GroupExit,
     IngressRule,
+    PacketEvent,
     Rule,
     record,
     split_records,
@@ -67,7 +67,9 @@ class Bench:
                 self.far_ends[link] = far_end.RingEnd(self.far_ends[link])
                 self.sockets.callback(self.far_ends[link].close)
                 self.datapath.poll()
-        exits = {0: Exit(OUT, NEXT_TAG, backup=Exit(BACKUP, 30, 100, backup=Exit(LAST_BACKUP, 40)))}
+        exits = {
+            0: GroupExit(OUT, NEXT_TAG, backup=GroupExit(BACKUP, 30, 100, backup=GroupExit(LAST_BACKUP, 40)))
+        }
         self.loop.set_rule(TAG, Rule(frozenset({IN}), exits))
         self.loop.set_ingress(VNI, IngressRule(TAG + 2, (), exits, 1500, too_big=99))
         self.intake = self.sockets.enter_context(listening_socket("127.0.0.1", 0, trains=False))
@@ -244,8 +246,10 @@ def test_packets_take_a_backup_before_python_hears_of_a_dead_link(new_bench, dea
     bench.feed(packets(b"one") + packets(b"two", tag=TAG | EXCESS))
     bench.enter(bytes(60))
     assert bench.sent(live) == [(tag, b"one"), (tag | EXCESS, b"two"), (tag | EXCESS, bytes(60))]
-    departures = {key: count for key, count in counts_of(bench.loop).items() if key[1] >= Event.DEPARTED}
-    assert departures == {(TAG, Event.DEPARTED + live): 2, (TAG + 2, Event.DEPARTED + live): 1}
+    departures = {
+        key: count for key, count in counts_of(bench.loop).items() if key[1] >= PacketEvent.DEPARTED
+    }
+    assert departures == {(TAG, PacketEvent.DEPARTED + live): 2, (TAG + 2, PacketEvent.DEPARTED + live): 1}
     assert sorted(bench.upcalls()) == [(Upcall.ENDED, link, b"") for link in sorted(dead)]
 
 
@@ -277,9 +281,9 @@ def test_packets_take_the_backup_only_if_they_fit_it(new_bench):
     bench.feed(packets(b"small", bytes(101)))
     assert bench.sent(BACKUP) == [(30, b"small")]
     assert +counts_of(bench.loop) == {
-        (TAG, Event.ARRIVED + IN): 2,
-        (TAG, Event.DEPARTED + BACKUP): 1,
-        (TAG, Event.TOO_BIG): 1,
+        (TAG, PacketEvent.ARRIVED + IN): 2,
+        (TAG, PacketEvent.DEPARTED + BACKUP): 1,
+        (TAG, PacketEvent.TOO_BIG): 1,
     }
 
 
@@ -369,14 +373,14 @@ def test_excess_gets_no_more_time_until_a_links_backlog_is_cleared(new_bench):
         bench.datapath.poll()
         bench.loop.take()
         counts += counts_of(bench.loop)
-        if counts[TAG, Event.OVER_DEMAND]:
+        if counts[TAG, PacketEvent.OVER_DEMAND]:
             break
-    assert counts[TAG, Event.OVER_DEMAND]
+    assert counts[TAG, PacketEvent.OVER_DEMAND]
     while bench.datapath.is_behind():
         bench.datapath.poll()
     counts_of(bench.loop)
     bench.feed(packets(samples.frame(), tag=TAG | EXCESS))
-    assert counts_of(bench.loop)[TAG, Event.RAN] == 1
+    assert counts_of(bench.loop)[TAG, PacketEvent.RAN] == 1
 
 
 def test_a_segment_that_takes_a_little_of_every_read_is_deferred_while_its_link_is_behind(new_bench):

@@ -16,13 +16,13 @@ from tasuki.emulator.engine import Cells, NativeLoop, read_ring, take_from_ring
 from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.node.register_log import files
 from tasuki.forwarding import Register
-from tasuki.forwarding.fast_path import SteadyHolder, Way
-from tasuki.forwarding.machine.custody.copies import Copies, Copy
+from tasuki.forwarding.fast_path import SteadyHolder, StreamEdge
+from tasuki.forwarding.machine.custody.copies import NodeCopy, RegisterCopies
 from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
 from tasuki.forwarding.machine.custody.log import NoLog
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.marks import Lanes, MarkTable
-from tasuki.forwarding.messages import Receipt, Writes
+from tasuki.forwarding.messages import CellsReceipt, CellWrites
 from tasuki.forwarding.terms import Stamp
 from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
 from tasuki.program_clock import PROGRAM_CLOCK
@@ -61,22 +61,22 @@ def left_to_python(bench):
 
 def some_writes(generation=GENERATION):
     (copy,) = draw_copies(0, NativeLoop(48), count=1)
-    return Writes(TAG, generation, False, (copy.whole(),))
+    return CellWrites(TAG, generation, False, (copy.whole(),))
 
 
 def test_a_relay_passes_writes_on_and_receipts_back_with_the_slowest_speed(bench):
-    bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
-    bench.fast_path.add_relay(GENERATION, True, Way(OUT, NEXT_TAG), Way(IN, TAG))
+    bench.fast_path.add_relay(GENERATION, False, StreamEdge(IN, TAG), StreamEdge(OUT, NEXT_TAG))
+    bench.fast_path.add_relay(GENERATION, True, StreamEdge(OUT, NEXT_TAG), StreamEdge(IN, TAG))
     bench.feed(encoded(writes := some_writes()))
     assert messages_on(bench, OUT) == [replace(writes, tag=NEXT_TAG)]
     for given, slowest in ((math.inf, 1e8), (5.0, 5.0)):
-        bench.feed(encoded(receipt := Receipt(NEXT_TAG, GENERATION, True, Stamp(1, 2, 3), given)), OUT)
+        bench.feed(encoded(receipt := CellsReceipt(NEXT_TAG, GENERATION, True, Stamp(1, 2, 3), given)), OUT)
         assert messages_on(bench, IN) == [replace(receipt, tag=TAG, bytes_per_s=slowest)]
     assert not left_to_python(bench)
 
 
 def test_a_relay_never_passes_writes_that_python_holds(bench):
-    bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
+    bench.fast_path.add_relay(GENERATION, False, StreamEdge(IN, TAG), StreamEdge(OUT, NEXT_TAG))
     bench.feed(encoded(some_writes(GENERATION - 1)) + encoded(some_writes()))
     assert (len(left_to_python(bench)), messages_on(bench, OUT)) == (2, [])
     bench.feed(frame(frames.MESSAGE, b"status") + encoded(some_writes()))
@@ -85,7 +85,7 @@ def test_a_relay_never_passes_writes_that_python_holds(bench):
 
 
 def test_a_relay_serves_only_its_own_generation(bench):
-    bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
+    bench.fast_path.add_relay(GENERATION, False, StreamEdge(IN, TAG), StreamEdge(OUT, NEXT_TAG))
     bench.feed(encoded(some_writes(GENERATION - 1)))
     assert len(left_to_python(bench)) == 1
     bench.fast_path.remove_relays(GENERATION)
@@ -103,7 +103,7 @@ def draw_copies(seed, loop, count=None):
     for number in range(count or random.choice([1, 2, 17])):
         width_bits, size = random.choice([1, 32, 70]), random.choice([3, 400])
         register = Register(f"{number}" + "é" * random.choice([1, 200]), "name", width_bits, size)
-        copies.append(copy := Copy(register, Cells(width_bits, size), marks))
+        copies.append(copy := NodeCopy(register, Cells(width_bits, size), marks))
         copy.stamp, copy.recovered_in = stamp, random.choice([0, 299])
     return copies
 
@@ -111,7 +111,7 @@ def draw_copies(seed, loop, count=None):
 def offload(bench, copies, *, is_running, pacing=UNTIMED):
     steady = [copy.for_fast_path() for copy in copies]
     holder = SteadyHolder(
-        TAG, Way(IN, TAG), not is_running, is_running, copies[0].stamp, steady, b"", b"", 1e9
+        TAG, StreamEdge(IN, TAG), not is_running, is_running, copies[0].stamp, steady, b"", b"", 1e9
     )
     bench.fast_path = NativeFastPath(bench.datapath, pacing)
     bench.fast_path.offload(holder)
@@ -130,7 +130,7 @@ def write_at_random(copies, seed):
 
 def export(copies):
     stamp = copies[0].stamp._replace(serial=copies[0].stamp.serial + 1)
-    return Writes(TAG, GENERATION, False, tuple(copy.advance(stamp) for copy in copies))
+    return CellWrites(TAG, GENERATION, False, tuple(copy.advance(stamp) for copy in copies))
 
 
 def contents(copies):
@@ -159,7 +159,7 @@ def test_a_standby_applies_each_export_and_sends_its_receipt(bench, seed):
     for step in range(5):
         write_at_random(owners, seed + step)
         bench.feed(encoded(export(owners)))
-        assert messages_on(bench, IN) == [Receipt(TAG, GENERATION, True, owners[0].stamp)]
+        assert messages_on(bench, IN) == [CellsReceipt(TAG, GENERATION, True, owners[0].stamp)]
         assert contents(standbys) == contents(owners)
     assert bench.fast_path.reclaim(TAG).serial == owners[0].stamp.serial
 
@@ -204,15 +204,15 @@ def test_only_a_receipt_with_its_own_stamp_releases_a_lot_of_packets(bench):
     bench.datapath.poll()
     stamp = copies[0].stamp._replace(serial=copies[0].stamp.serial + 1)
     for other in (copies[0].stamp, stamp._replace(round=stamp.round + 1), stamp._replace(generation=1)):
-        bench.feed(encoded(Receipt(TAG, GENERATION, True, other)))
+        bench.feed(encoded(CellsReceipt(TAG, GENERATION, True, other)))
         assert len(left_to_python(bench)) == 1
-    bench.feed(encoded(Receipt(TAG, GENERATION, True, stamp, 7.0)))
+    bench.feed(encoded(CellsReceipt(TAG, GENERATION, True, stamp, 7.0)))
     reclaimed = bench.fast_path.reclaim(TAG)
     assert (left_to_python(bench), reclaimed.exports, reclaimed.bytes_per_s) == ([], [], 7.0)
 
 
 def buckets_on(loop, **options):
-    copy = Copy(Register("meter", "meter", 192, 4), BucketCells(192, 4, **options), Marks(loop))
+    copy = NodeCopy(Register("meter", "meter", 192, 4), BucketCells(192, 4, **options), Marks(loop))
     copy.stamp = Stamp(GENERATION, 0, 0)
     return copy
 
@@ -275,7 +275,7 @@ def test_an_owner_whose_receipts_are_always_behind_goes_back_to_the_fast_path():
         scene.paused.clear()
         scene.heard.clear()
         scene.run()
-        assert scene.heard[Receipt] == 1
+        assert scene.heard[CellsReceipt] == 1
         assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4, 5, 6]
 
 
@@ -310,7 +310,7 @@ class RingLog(NoLog):
 
     def count(self):
         """Returns how many packets a next process would find counted."""
-        copies = Copies(Cells, Cells, Marks(NativeLoop(48)))
+        copies = RegisterCopies(Cells, Cells, Marks(NativeLoop(48)))
         stream = memoryview(self._moved + read_ring(self.ring)[1])
         copies.recover((), files._records(0, stream), is_log_whole=True)
         return sum(copies.by_id[COUNT.id].cells.nonzero().values())
@@ -437,7 +437,7 @@ def test_an_offloaded_owner_feeds_the_holders_of_routes_that_are_not_yet_committ
             scene.heard.clear()
             scene.traffic(10)
             scene.run()
-        assert Receipt not in scene.heard
+        assert CellsReceipt not in scene.heard
         assert {sum(scene.nodes[name].cells(COUNT.id).nonzero().values()) for name in "abcd"} == {22}
 
 

@@ -9,9 +9,9 @@ import pytest
 
 from tasuki.forwarding.packets import (
     NO_ROUTE_OUTLET,
-    Event,
-    Exit,
+    GroupExit,
     IngressRule,
+    PacketEvent,
     record,
     split_records,
     vxlan_header,
@@ -21,7 +21,7 @@ from tests.emulator.datapath.test_datapath import BACKUP, BOTH, NEXT_TAG, NO_LIM
 
 ENTRANCE, OTHER_VNI, LARGE_BYTES = 9, 78, 60_000
 FIRST, SECOND = b"the first frame", b"the second frame"
-TO_OUT = Exit(OUT, NEXT_TAG)
+TO_OUT = GroupExit(OUT, NEXT_TAG)
 
 
 class Rack(Bench):
@@ -64,7 +64,7 @@ def test_packets_wait_for_a_lease_and_keep_their_order_with_no_turn_of_python(ra
 
 def test_held_packets_take_the_exit_that_their_group_has_when_they_leave(rack):
     rack.enter(FIRST)
-    rack.route(Exit(BACKUP, 30))
+    rack.route(GroupExit(BACKUP, 30))
     rack.lease_ends[0] = math.inf
     assert (rack.sent(), rack.sent(BACKUP)) == ([], [(30, FIRST)])
 
@@ -75,7 +75,7 @@ def test_held_packets_take_the_exit_that_their_group_has_when_they_leave(rack):
         lambda rack: rack.loop.give_up_held(VNI),
         lambda rack: rack.loop.set_ingress(VNI, None),
         lambda rack: rack.route(tag=ENTRANCE + 1),
-        lambda rack: rack.route(Exit(NO_ROUTE_OUTLET, ENTRANCE)),
+        lambda rack: rack.route(GroupExit(NO_ROUTE_OUTLET, ENTRANCE)),
         lambda rack: rack.route(None),
     ],
     ids=["asked", "no rule", "another entry", "no hop", "no path"],
@@ -102,5 +102,5 @@ def test_one_ports_flood_is_counted_as_it_is_dropped_and_leaves_room_for_another
     rack.enter_large(range(offered := MOST_BUFFERED_BYTES // LARGE_BYTES + 50))
     rack.enter_large(range(100), OTHER_VNI)
     counts = Counter({(tag, event): packets for tag, event, packets in rack.loop.take_counts()})
-    assert 50 <= counts[ENTRANCE, Event.NO_PATH] == offered - rack.loop.held(VNI)[0] <= 51
+    assert 50 <= counts[ENTRANCE, PacketEvent.NO_PATH] == offered - rack.loop.held(VNI)[0] <= 51
     assert rack.loop.held(OTHER_VNI) == {0: 100}

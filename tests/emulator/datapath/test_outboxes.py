@@ -1,4 +1,4 @@
-"""What a link cannot take waits in the datapath, in the order and shares that `Outbox` gives."""
+"""What a link cannot take waits in the datapath, in the order and shares that `LinkOutbox` gives."""
 
 import contextlib
 import time
@@ -7,10 +7,10 @@ from random import Random
 import pytest
 
 from tasuki.emulator.datapath import frames, native_datapath
-from tasuki.forwarding import NO_DEPLOYMENT, Batch
-from tasuki.forwarding.fast_path import Way
-from tasuki.forwarding.machine.outboxes import Sender
-from tasuki.forwarding.messages import Bind, Close, Unbind, Update, Writes
+from tasuki.forwarding import NO_DEPLOYMENT, PacketBatch
+from tasuki.forwarding.fast_path import StreamEdge
+from tasuki.forwarding.machine.outboxes import SendingGeneration
+from tasuki.forwarding.messages import Bind, CellsUpdate, CellWrites, Close, Unbind
 from tasuki.forwarding.packets import origin, record, split_records
 from tasuki.forwarding.terms import Stamp
 from tests.emulator.datapath.test_datapath import (
@@ -29,7 +29,9 @@ GENERATION, BYTES_PER_S = 7, 1e-3
 
 
 def writes(generation, size_bytes=8, tag=TAG):
-    return Writes(tag, generation, False, (Update("register", None, Stamp(1, 0, 1), bytes(size_bytes)),))
+    return CellWrites(
+        tag, generation, False, (CellsUpdate("register", None, Stamp(1, 0, 1), bytes(size_bytes)),)
+    )
 
 
 def items_on(bench, read=b""):
@@ -45,7 +47,7 @@ def items_on(bench, read=b""):
 
 def test_a_backlog_stays_out_of_python_and_keeps_its_place_among_messages(new_bench):  # noqa: F811
     bench = new_bench(fence_s=2)
-    bench.outboxes.add_sender(Sender(GENERATION, "tenant", range(TAG, TAG + 1), {}))
+    bench.outboxes.add_sender(SendingGeneration(GENERATION, "tenant", range(TAG, TAG + 1), {}))
     time.sleep(0.4)
     bench.feed(packets(b"before"))
     bench.outboxes.put_message(OUT, "tenant", GENERATION, Close(GENERATION, 1))
@@ -61,7 +63,7 @@ def test_a_backlog_stays_out_of_python_and_keeps_its_place_among_messages(new_be
 
 def test_a_flips_messages_pass_a_long_backlog_and_a_close_stays_behind_it(new_bench):  # noqa: F811
     bench, body = new_bench(fence_s=2), bytes(1000)
-    bench.outboxes.add_sender(Sender(GENERATION, "tenant", range(TAG, TAG + 1), {}))
+    bench.outboxes.add_sender(SendingGeneration(GENERATION, "tenant", range(TAG, TAG + 1), {}))
     time.sleep(0.4)
     for _ in range(11):
         bench.feed(packets(*[body] * 100))
@@ -94,8 +96,8 @@ def test_the_thread_works_off_a_backlog_as_its_neighbour_reads(new_bench):  # no
 
 def test_relayed_writes_pass_waiting_packets_and_no_message():
     with contextlib.closing(Bench(native_datapath, fence_s=2)) as bench:
-        bench.outboxes.add_sender(Sender(GENERATION, "tenant", range(TAG, TAG + 1), {}))
-        bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
+        bench.outboxes.add_sender(SendingGeneration(GENERATION, "tenant", range(TAG, TAG + 1), {}))
+        bench.fast_path.add_relay(GENERATION, False, StreamEdge(IN, TAG), StreamEdge(OUT, NEXT_TAG))
         relayed, passed_on = frames.encode([writes(GENERATION)])[0], writes(GENERATION, tag=NEXT_TAG)
         time.sleep(0.4)
         bench.feed(packets(b"first") + relayed)
@@ -118,7 +120,9 @@ def history(new_datapath, seed):
         for number in (1, 2, 3):
             reserved = tuple(random.choice([0, 0.125, 0.25]) * BYTES_PER_S for _ in range(2))
             outboxes.add_sender(
-                Sender(number, f"tenant-{number}", range(10 * number, 10 * number + 2), {OUT: reserved})
+                SendingGeneration(
+                    number, f"tenant-{number}", range(10 * number, 10 * number + 2), {OUT: reserved}
+                )
             )
         for step in range(300):
             number, draw = random.randint(1, 3), random.random()
@@ -127,7 +131,7 @@ def history(new_datapath, seed):
                     random.choice([10 * number, 10 * number + 1, 99]) for _ in range(random.randint(1, 30))
                 ]
                 records = b"".join(record(1, step.to_bytes(2) * random.randint(300, 700)) for _ in tags)
-                outboxes.put_packets(OUT, Batch(records, b"".join(origin(0, tag, 0) for tag in tags)))
+                outboxes.put_packets(OUT, PacketBatch(records, b"".join(origin(0, tag, 0) for tag in tags)))
             elif draw < 0.7:
                 message = random.choice(
                     [
@@ -143,7 +147,9 @@ def history(new_datapath, seed):
             elif draw < 0.75:
                 seen.append(outboxes.shed(OUT, random.randrange(500_000)))
             else:
-                bench.datapath.add_link(OUT, BYTES_PER_S, 500, 0)  # It pays for one piece, or one `Writes`.
+                bench.datapath.add_link(
+                    OUT, BYTES_PER_S, 500, 0
+                )  # It pays for one piece, or one `CellWrites`.
                 bench.datapath.flush()
                 seen.append(items_on(bench))
             seen.append((outboxes.sizes_bytes(OUT), outboxes.packet_bytes(OUT), outboxes.has_packets_of(20)))

@@ -8,7 +8,7 @@ import pytest
 from tasuki.emulator.datapath import Rate, native_datapath
 from tasuki.emulator.engine import send_datagrams
 from tasuki.forwarding.leases import WHOLE_PROBE, PortLeases
-from tasuki.forwarding.packets import Event, Exit, IngressRule, record, vxlan_header
+from tasuki.forwarding.packets import GroupExit, IngressRule, PacketEvent, record, vxlan_header
 from tasuki.forwarding.room import MOST_BUFFERED_BYTES
 from tests.emulator.datapath.test_datapath import NEXT_TAG, NO_LIMIT, OUT, VNI, Bench
 from tests.support.waiting import PATIENCE_S
@@ -27,7 +27,7 @@ class Rack(Bench):
         self.route(ENTRANCE)
 
     def route(self, tag):
-        exits, leases = {0: Exit(OUT, NEXT_TAG)}, self.leases
+        exits, leases = {0: GroupExit(OUT, NEXT_TAG)}, self.leases
         rule = IngressRule(tag, (), exits, 1500, 99, lease_ends=leases.ends, renewals=leases.renewals)
         self.loop.set_ingress(VNI, rule)
 
@@ -62,7 +62,7 @@ class Rack(Bench):
         assert self.without_a_path() or self.loop.held(VNI)[0] > MOST_BUFFERED_BYTES // 1400 + BURST
 
     def without_a_path(self):
-        return sum(count for _, event, count in self.loop.take_counts() if event == Event.NO_PATH)
+        return sum(count for _, event, count in self.loop.take_counts() if event == PacketEvent.NO_PATH)
 
     def shed(self):
         """By class."""
@@ -98,7 +98,7 @@ def test_an_overloaded_lane_sheds_new_packets_before_they_enter_and_keeps_those_
     rack.datapath.shed_lane(VNI, 0)
     kept = rack.offered
     rack.offer(4 * BURST)
-    entered = sum(count for _, event, count in rack.loop.take_counts() if event == Event.ENTERED)
+    entered = sum(count for _, event, count in rack.loop.take_counts() if event == PacketEvent.ENTERED)
     assert (entered, rack.shed()) == (kept, (4 * BURST, 0))
     rack.answer_until_empty()
     rack.offer(BURST)

@@ -15,7 +15,7 @@ from tasuki.emulator.datapath.fast_path import NativeFastPath, Pacing
 from tasuki.emulator.datapath.outboxes import NativeOutboxes
 from tasuki.emulator.engine import Cells, NativeLoop
 from tasuki.emulator.node.capacity import capacity_of
-from tasuki.emulator.node.link import Link
+from tasuki.emulator.node.link import NodeLink
 from tasuki.forwarding import Delivery, HangUp, NodeMachine
 from tasuki.forwarding.machine.custody.log import NO_LOG
 from tasuki.forwarding.packets import split_records
@@ -183,7 +183,9 @@ class WiredScene(Scene):
             outboxes=NativeOutboxes(datapath),
             log=self._logs.get(name, NO_LOG),
         )
-        new_link = functools.partial(Link, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1))
+        new_link = functools.partial(
+            NodeLink, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1)
+        )
         self.datapaths[name] = datapath
         self.links[name] = {neighbour: new_link(neighbour) for neighbour in self.fabric.neighbours[name]}
         return machine

@@ -3,7 +3,7 @@
 import pytest
 
 from tasuki.emulator.device.digests import DigestCollector
-from tasuki.emulator.device.tables import HeldSegment, Tables
+from tasuki.emulator.device.tables import DeviceTables, HeldSegment
 from tasuki.emulator.engine import Segment
 from tasuki.forwarding import Binding, NodeRoutes
 from tasuki.forwarding.node import DIGEST_OVER_RATE
@@ -23,7 +23,7 @@ class Learner:
         program, entries = externs.load({"digest_entries": [{"digest": "stranger_t"}]})
         segment = Segment(program)
         self._node, self._runner = node, segment.bind(segment.load_bank(entries))
-        self.tables = Tables(segments={"segment": HeldSegment(b"", None, segment)})
+        self.tables = DeviceTables(segments={"segment": HeldSegment(b"", None, segment)})
         self.collector = DigestCollector(node)
         self.collector.follow(ROUTES, self.tables)
 

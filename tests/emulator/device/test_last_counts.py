@@ -9,7 +9,7 @@ import pytest
 from tasuki.emulator.device.last_counts import LastingCounts
 from tasuki.emulator.engine.direct import DirectCounter, RowCounters
 from tasuki.emulator.engine.kept_memory import KeptMemory, regions_in
-from tasuki.emulator.engine.memory import Counters
+from tasuki.emulator.engine.memory import CounterArray
 from tasuki.forwarding.machine.traffic.strays import ANNOUNCED_RETRIES, Strays
 from tasuki.forwarding.packets import record, vxlan_header
 from tasuki.shared_files import SharedFile, has_room_for_sparse_files, sweep
@@ -66,9 +66,9 @@ def test_a_large_counter_takes_memory_only_where_it_has_counted_and_only_while_i
 
 def test_only_the_present_pipelines_counters_are_recovered():
     counts = lasting()
-    hit((old := Counters(counts.counter(1, "segment", "name"))).values(range(4)), 0)
+    hit((old := CounterArray(counts.counter(1, "segment", "name"))).values(range(4)), 0)
     counts.end_pipeline()
-    hit((new := Counters(counts.counter(2, "segment", "name"))).values(range(8, 12)), 1)
+    hit((new := CounterArray(counts.counter(2, "segment", "name"))).values(range(8, 12)), 1)
     [last] = counts.read()
     assert (last.pipeline, last.counters) == (2, {"segment": {"name": new.nonzero()}})
     assert (old.nonzero(), new.nonzero()) == ({0: (1, 60)}, {9: (1, 60)})
@@ -76,7 +76,7 @@ def test_only_the_present_pipelines_counters_are_recovered():
 
 def test_counters_are_not_known_after_a_crash_amid_a_move():
     counts = lasting()
-    hit((counter := Counters(memory := counts.counter(1, "segment", "name"))).values(range(4)), 0)
+    hit((counter := CounterArray(memory := counts.counter(1, "segment", "name"))).values(range(4)), 0)
     with memory.moving():
         assert (counts.read()[-1].pipeline, counts.read()[-1].counters) == (0, {})
     assert counts.read()[-1].counters == {"segment": {"name": counter.nonzero()}}

@@ -13,7 +13,7 @@ import pytest
 
 from tasuki import priorities
 from tasuki.emulator.device import loading
-from tasuki.emulator.loader import Limits, WithWords, own_loader
+from tasuki.emulator.loader import LoaderLimits, WithWords, own_loader
 from tasuki.errors import InputError, UnavailableError
 
 pytestmark = pytest.mark.timeout(60)
@@ -47,7 +47,7 @@ def has_ended(pid: int) -> bool:
 
 @pytest.fixture
 def loader():
-    with own_loader(Limits(usual_workers=2)) as running:
+    with own_loader(LoaderLimits(usual_workers=2)) as running:
         yield running
 
 
@@ -129,7 +129,7 @@ def test_a_loader_that_is_killed_fails_what_was_under_way_and_is_replaced(loader
 
 
 def test_a_job_that_hangs_is_given_up():
-    with own_loader(Limits(longest_job_s=0.05)) as loader, pytest.raises(UnavailableError):
+    with own_loader(LoaderLimits(longest_job_s=0.05)) as loader, pytest.raises(UnavailableError):
         loader.run("a", signal.raise_signal, signal.SIGSTOP)
 
 
@@ -144,7 +144,7 @@ def test_endless_jobs_block_no_other(loader, tmp_path):
 
 @pytest.mark.parametrize("ending", ["it is done", "it is killed"])
 def test_a_job_waits_for_the_last_worker_that_memory_allows(tmp_path, ending):
-    with own_loader(Limits(usual_workers=1, most_workers=1)) as loader, ThreadPoolExecutor(2) as pool:
+    with own_loader(LoaderLimits(usual_workers=1, most_workers=1)) as loader, ThreadPoolExecutor(2) as pool:
         worker = loader.run("other", os.getpid)
         pool.submit(loader.run, "other", once_let_go, tmp_path)
         wait_until((tmp_path / "begun").exists)
@@ -169,7 +169,7 @@ def own_and_parents_id() -> tuple[int, int]:
 
 
 def test_an_idle_loader_leaves_no_process_and_starts_again():
-    with own_loader(Limits(keep_s=0.05)) as loader:
+    with own_loader(LoaderLimits(keep_s=0.05)) as loader:
         first = loader.run("a", own_and_parents_id)
         wait_until(lambda: all(map(has_ended, first)))
         assert set(first).isdisjoint(loader.run("a", own_and_parents_id))

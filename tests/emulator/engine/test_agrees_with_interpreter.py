@@ -16,7 +16,7 @@ from tasuki.emulator.engine._native import vector_bits
 from tasuki.emulator.engine.jit.translate import TooLargeError
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.forwarding.packets import GroupExit, Rule, record
 from tasuki.p4.replication.editing import replaced
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
@@ -93,7 +93,7 @@ def check_side_by_side(program, entries, packets, *, machine_code):
         runner = segment.bind(segment.load_bank(entries), cells)
         for port in {port for port, _ in packets}:
             loop.set_rule(
-                port, Rule(frozenset({0}), {group: Exit(1, group) for group in range(512)}, runner, port)
+                port, Rule(frozenset({0}), {group: GroupExit(1, group) for group in range(512)}, runner, port)
             )
         loop.process(0, b"".join(record(port, frame) for port, frame in packets))
         outcomes.append(
@@ -161,7 +161,7 @@ def without_draws(program):
             if isinstance(node, p4.Table):
                 actions = (replace(action, body=replaced(action.body, settle)) for action in node.actions)
                 nodes[name] = replace(node, actions=tuple(actions))
-        return p4.Pipeline(pipeline.start, nodes)
+        return p4.ControlFlow(pipeline.start, nodes)
 
     return replace(program, ingress=settled(program.ingress), egress=settled(program.egress))
 

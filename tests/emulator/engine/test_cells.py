@@ -8,13 +8,13 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Cells, Segment
-from tasuki.forwarding.pages import Page, Shape, presets_of
+from tasuki.forwarding.pages import DeclaredShape, Page, presets_of
 from tests.support.programs import samples
 
 WIDTHS_BITS = 1, 7, 8, 9, 16, 33, 64, 65, 128, 200
 
 
-def cast(cells: dict[int, int], old: Shape, new: Shape) -> dict[int, int]:
+def cast(cells: dict[int, int], old: DeclaredShape, new: DeclaredShape) -> dict[int, int]:
     def number(value: int) -> int:
         return value - (1 << old.width_bits) if old.is_signed and value >> old.width_bits - 1 else value
 
@@ -33,7 +33,7 @@ def pages_of(cells: Cells, most_cells: int = 7) -> list[Page]:
 
 @pytest.mark.parametrize("seed", range(20))
 def test_cells_follow_edits_as_casts_would_wherever_they_are_held(seed):
-    random, shape, values, presets = Random(seed), Shape(16, 20), {}, {}
+    random, shape, values, presets = Random(seed), DeclaredShape(16, 20), {}, {}
     owner, standby = Cells(16, 20), Cells(3, 3)
     in_use = [owner.buffers_for(shape)]
     owner.take_up(shape, {})
@@ -46,8 +46,8 @@ def test_cells_follow_edits_as_casts_would_wherever_they_are_held(seed):
                 owner.apply(owner.records_for([index], value))
                 values[index] = value
             case "edit" | "undo" as step:
-                new = Shape(random.choice(WIDTHS_BITS), random.randint(1, 30), random.random() < 0.5)
-                new = new if step == "edit" else Shape(16, 20)
+                new = DeclaredShape(random.choice(WIDTHS_BITS), random.randint(1, 30), random.random() < 0.5)
+                new = new if step == "edit" else DeclaredShape(16, 20)
                 values, presets, shape = cast(values, shape, new), cast(presets, shape, new), new
                 in_use.append(owner.buffers_for(shape))
             case "preset":
@@ -97,5 +97,5 @@ def test_a_register_of_many_pages_is_cast_whole():
     size, cells = 300_000, Cells(12, 300_000)
     cells.preset(presets_of({index: index % 4096 for index in range(0, size, 7)}))
     before = cells.nonzero()
-    cells.take_up(narrower := Shape(130, size - 1000), {})
-    assert cells.nonzero() == cast(before, Shape(12, size), narrower)
+    cells.take_up(narrower := DeclaredShape(130, size - 1000), {})
+    assert cells.nonzero() == cast(before, DeclaredShape(12, size), narrower)

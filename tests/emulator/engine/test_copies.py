@@ -13,9 +13,9 @@ from tasuki.forwarding.packets import (
     EXCESS,
     MARK_MARKER,
     MARKER,
-    Allowance,
-    Event,
-    Exit,
+    CopyAllowance,
+    GroupExit,
+    PacketEvent,
     Rule,
     record,
     split_origins,
@@ -27,7 +27,7 @@ TAG = 9
 LOOPS = [NativeLoop, lambda budget_bytes: PacketLoop(budget_bytes, time.thread_time, time.monotonic)]
 
 
-def flooding(new_loop, replicas: int, allowance: Allowance | None, egress=(), **rule):
+def flooding(new_loop, replicas: int, allowance: CopyAllowance | None, egress=(), **rule):
     source = replicating.simple_program([p4.Assign(replicating.GROUP, p4.Const(1))], list(egress))
     program = p4.load_program(replicating.document(source))
     group = {
@@ -36,7 +36,7 @@ def flooding(new_loop, replicas: int, allowance: Allowance | None, egress=(), **
     }
     segment, loop = Segment(program), new_loop(48)
     runner = segment.bind(segment.load_bank(p4.load_entries({"multicast_group_entries": [group]}, program)))
-    loop.set_rule(TAG, Rule(frozenset({0}), {2: Exit(1, TAG)}, runner, 1, allowance, **rule))
+    loop.set_rule(TAG, Rule(frozenset({0}), {2: GroupExit(1, TAG)}, runner, 1, allowance, **rule))
     return loop
 
 
@@ -53,11 +53,11 @@ def marks_and_counts(loop) -> tuple[list[bool], Counter]:
     "allowance", [(4.5, 1e9), (1e9, 4.5 * len(samples.frame()))], ids=["packets", "bytes"]
 )
 def test_copies_beyond_the_allowance_are_excess_and_a_first_copy_never_is(new_loop, allowance):
-    loop = flooding(new_loop, 3, Allowance(*allowance))
+    loop = flooding(new_loop, 3, CopyAllowance(*allowance))
     loop.process(0, record(TAG, samples.frame()) * 3)
     marks, counts = marks_and_counts(loop)
     assert marks == [False, False, False, False, True, True, False, True, True]
-    assert counts[Event.REPLICATED] == 6
+    assert counts[PacketEvent.REPLICATED] == 6
 
 
 @pytest.mark.parametrize("new_loop", LOOPS)
@@ -65,14 +65,14 @@ def test_copies_beyond_the_allowance_are_excess_and_a_first_copy_never_is(new_lo
 def test_copies_within_fan_out_are_not_excess_when_a_late_switch_catches_up(new_loop, replicas, has_excess):
     """The clock has run for longer than `late_s` when the allowance is first used."""
     pps, fan_out, late_s = 100, 3, 5
-    loop = flooding(new_loop, replicas, Allowance(pps * fan_out, 1e9, 1 / pps))
+    loop = flooding(new_loop, replicas, CopyAllowance(pps * fan_out, 1e9, 1 / pps))
     loop.process(0, record(TAG, samples.frame()) * pps * late_s)
     assert any(marks_and_counts(loop)[0]) == has_excess
 
 
 @pytest.mark.parametrize("new_loop", LOOPS)
 def test_the_copies_of_excess_are_excess(new_loop):
-    loop = flooding(new_loop, 2, Allowance(1e9, 1e9))
+    loop = flooding(new_loop, 2, CopyAllowance(1e9, 1e9))
     loop.process(0, record(TAG | EXCESS, samples.frame()))
     assert marks_and_counts(loop)[0] == [True, True]
 
@@ -81,29 +81,31 @@ def test_the_copies_of_excess_are_excess(new_loop):
 def test_copies_that_egress_drops_use_the_allowance_up_too(new_loop):
     hashing = p4.Calculation("crc32", (), with_payload=True)
     slow = [*[p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 50, p4.Drop()]
-    loop, packets, replicas = flooding(new_loop, 1024, Allowance(10, 1e9), slow), 100, 1024
+    loop, packets, replicas = flooding(new_loop, 1024, CopyAllowance(10, 1e9), slow), 100, 1024
     loop.process(0, record(TAG, samples.frame(rest=bytes(1400))) * packets)
     _, counts = marks_and_counts(loop)
-    assert counts[Event.OVER_DEMAND] == packets * replicas - counts[Event.PROGRAM] > 0
+    assert counts[PacketEvent.OVER_DEMAND] == packets * replicas - counts[PacketEvent.PROGRAM] > 0
 
 
 @pytest.mark.parametrize("new_loop", LOOPS)
 def test_a_flood_of_excess_copies_is_cut_off_and_each_is_counted(new_loop):
     hashing = p4.Calculation("crc32", (), with_payload=True)
     slow = [p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 50
-    loop, packets, replicas = flooding(new_loop, 1024, Allowance(0, 0), slow), 100, 1024
+    loop, packets, replicas = flooding(new_loop, 1024, CopyAllowance(0, 0), slow), 100, 1024
     loop.process(0, record(TAG, samples.frame(rest=bytes(1400))) * packets)
     marks, counts = marks_and_counts(loop)
     assert marks.count(False) == packets
-    assert counts[Event.OVER_DEMAND] == packets * replicas - len(marks) > 0
-    assert counts[Event.REPLICATED] == packets * (replicas - 1)
+    assert counts[PacketEvent.OVER_DEMAND] == packets * replicas - len(marks) > 0
+    assert counts[PacketEvent.REPLICATED] == packets * (replicas - 1)
 
 
 @pytest.mark.parametrize(("replicas", "has_room"), [(3, True), (40, False)])
 def test_both_loops_number_copies_alike_and_need_markers_only_beyond_their_room(replicas, has_room):
     first, outputs = Lanes.of(1, 1, 1).next_mark(0), []
     for new_loop in LOOPS:
-        loop = flooding(new_loop, replicas, Allowance(1e9, 1e9), ordering=Ordering((0,), 0, 2, copy_bits=2))
+        loop = flooding(
+            new_loop, replicas, CopyAllowance(1e9, 1e9), ordering=Ordering((0,), 0, 2, copy_bits=2)
+        )
         loop.process(0, record(MARKER, MARK_MARKER.pack(TAG, *first)) + record(TAG, samples.frame()) * 3)
         [(_, records, origins)] = loop.take()
         outputs.append(loop.with_markers(1, records, origins))

@@ -9,7 +9,7 @@ from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.forwarding.flow_order import REMEMBERED_FLOWS
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.marks import Lanes, Mark, Ordering
-from tasuki.forwarding.packets import MARK_MARKER, MARKER, Event, Rule, record
+from tasuki.forwarding.packets import MARK_MARKER, MARKER, PacketEvent, Rule, record
 from tests.support.programs import samples
 
 pytestmark = pytest.mark.parametrize("new_loop", [NativeLoop, PacketLoop])
@@ -32,7 +32,7 @@ def new_holder(new_loop):
 
 def runs(loop, flow: int, mark: Mark, tag: int = 0) -> bool:
     loop.process(1, record(MARKER, MARK_MARKER.pack(tag, *mark)) + record(tag, flow.to_bytes(12) + bytes(40)))
-    return any(event == Event.RAN for _, event, _ in loop.take_counts())
+    return any(event == PacketEvent.RAN for _, event, _ in loop.take_counts())
 
 
 def shuffled_packets(random: Random) -> list[tuple[int, int, Mark]]:

@@ -10,7 +10,7 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.forwarding.packets import GroupExit, Rule, record
 from tests.emulator.engine.test_replica import History, check_revisions, feed
 from tests.support.programs import samples
 from tests.support.programs.full_tables import program_with_a_table
@@ -78,7 +78,7 @@ def check_batch(runner, frames):
     """The Python loop runs one packet at a time, and the native one sixteen."""
     outcomes = []
     for loop in (NativeLoop(48), PacketLoop(48)):
-        loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, runner))
+        loop.set_rule(0, Rule(frozenset({0}), {0: GroupExit(1, 0)}, runner))
         loop.process(0, b"".join(record(0, frame) for frame in frames))
         outcomes.append(loop.take())
     assert outcomes[0] == outcomes[1]

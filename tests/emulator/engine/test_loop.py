@@ -25,7 +25,7 @@ from tasuki.forwarding.packets import (
     MARK_MARKER,
     MARKER,
     PIECE_BYTES,
-    Exit,
+    GroupExit,
     IngressRule,
     Rule,
     origin,
@@ -52,7 +52,9 @@ def draw_frame(random):
 
 def draw_exits(random):
     def draw_exit():
-        return Exit(random.choice([1, 2, 3, 1 << 17]), random.choice(TAGS), random.choice([60, 320, 0xFFFF]))
+        return GroupExit(
+            random.choice([1, 2, 3, 1 << 17]), random.choice(TAGS), random.choice([60, 320, 0xFFFF])
+        )
 
     return {
         group: draw_exit() if random.random() < 0.8 else None for group in range(5) if random.random() < 0.8
@@ -165,7 +167,9 @@ def test_both_loops_divide_and_readdress_a_batch_alike(seed):
     native, twin, batch = NativeLoop(48), PacketLoop(48), (records, origins)
     for most_bytes in (1, 700, PIECE_BYTES):
         assert native.divide(*batch, most_bytes) == twin.divide(*batch, most_bytes)
-    assert native.readdress(*batch, 5, 6, Exit(1, 9, 70)) == twin.readdress(*batch, 5, 6, Exit(1, 9, 70))
+    assert native.readdress(*batch, 5, 6, GroupExit(1, 9, 70)) == twin.readdress(
+        *batch, 5, 6, GroupExit(1, 9, 70)
+    )
     assert native.sort_by_marks(*batch) == twin.sort_by_marks(*batch)
 
 

@@ -9,13 +9,13 @@ from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, RunningSegment, SegmentImage
 from tasuki.emulator.engine._native import limit_vectors, vector_bits
 from tasuki.emulator.engine.bytecode import ZERO, Assembler, Label, Opcode
-from tasuki.emulator.engine.codegen.program import Compiled
-from tasuki.emulator.engine.codegen.statements import Region
+from tasuki.emulator.engine.codegen.program import CompiledProgram
+from tasuki.emulator.engine.codegen.statements import BoundBuffer
 from tasuki.emulator.engine.jit.flow import JUMPS
 from tasuki.emulator.engine.segment import BankImage
 from tasuki.errors import UnsupportedError
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.forwarding.packets import GroupExit, Rule, record
 from tests.emulator.engine.test_memory_safety import edgy_word
 from tests.support.machine_code import machine_code_of
 
@@ -67,14 +67,16 @@ def tangled_image(random):
             code.jump(random.choice([ahead[0], *ahead]), *guard)
     code.place(labels[-1])
     code.emit(Opcode.PUT, 0, first, code.constant(64 * (VARIABLES - 4)))
-    regions = (Region("values", "count"),)
-    compiled = Compiled(code.finish(), code.zones(), code.constants, code.variable_count, (), (), regions, ())
+    regions = (BoundBuffer("values", "count"),)
+    compiled = CompiledProgram(
+        code.finish(), code.zones(), code.constants, code.variable_count, (), (), regions, ()
+    )
     return SegmentImage(compiled, {"count": p4.Array("count", "register", 1, 64)}, {}, ())
 
 
 def outcome_of(segment, loop, batch):
     runner = segment.bind(segment.add_bank(BankImage(b"", {}, {}, {}, {})), segment.new_cells())
-    loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, runner))
+    loop.set_rule(0, Rule(frozenset({0}), {0: GroupExit(1, 0)}, runner))
     loop.process(0, batch)
     return loop.take()
 

@@ -12,13 +12,13 @@ import pytest
 from tasuki.emulator.engine import NativeLoop, Runner, _native
 from tasuki.emulator.engine._native import LANES, MAX_OUTPUT_BYTES, WORKSPACE_BYTES
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NOW, SLOT_COUNT, Opcode
-from tasuki.emulator.engine.codegen.program import Compiled
+from tasuki.emulator.engine.codegen.program import CompiledProgram
 from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.memory import zeroed
-from tasuki.emulator.engine.row_format import Shape
+from tasuki.emulator.engine.row_format import TableWidths
 from tasuki.errors import UnsupportedError
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import FAULT_PORT, Event, Exit, Rule, record
+from tasuki.forwarding.packets import FAULT_PORT, GroupExit, PacketEvent, Rule, record
 
 EFFORT = int(os.environ.get("TASUKI_FUZZ", "1"))
 SLOTS_USED = 12
@@ -50,7 +50,7 @@ def hostile_bank(random):
     while True:
         words = [0, 1, 1, 2, 2, 3, random.randrange(40), edgy_word(random)]
         bank = array("Q", random.choices(words, k=random.choice([64, 512])))
-        shapes = (Shape(*random.choices(range(3), k=3)),) * 3
+        shapes = (TableWidths(*random.choices(range(3), k=3)),) * 3
         with suppress(ValueError):
             machine([], bank=bank, shapes=shapes)
             return bank, shapes
@@ -75,7 +75,9 @@ def translated(code, shapes=(), constants=()):
     """Returns machine code for bytecode that no compiler made."""
     lanes = array("Q", [word for word in constants for _ in range(LANES)])
     varbits = tuple(range(slot, slot + 2) for slot in range(1, SLOTS_USED))
-    compiled = Compiled(array("Q", code), array("Q"), lanes, 0, varbits, shapes, (None,) * SLOTS_USED, ())
+    compiled = CompiledProgram(
+        array("Q", code), array("Q"), lanes, 0, varbits, shapes, (None,) * SLOTS_USED, ()
+    )
     machine_code = _native.MachineCode()
     machine_code.install(translate(compiled))
     return machine_code
@@ -99,7 +101,9 @@ def test_no_code_or_bank_makes_the_machine_leave_its_memory(batch):
             regions=tuple(bytearray(random.choice([8, 16, 24, 100])) for _ in range(9)),
         )
         loop = NativeLoop(48)
-        loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, Runner(hostile, replica=None, registers={})))
+        loop.set_rule(
+            0, Rule(frozenset({0}), {0: GroupExit(1, 0)}, Runner(hostile, replica=None, registers={}))
+        )
         loop.process(0, records)
 
 
@@ -141,10 +145,10 @@ def test_code_that_loops_for_ever_or_means_nothing_drops_the_packet(opcode):
 @pytest.mark.parametrize("make_loop", [NativeLoop, PacketLoop])
 def test_a_fault_of_the_engine_is_not_counted_as_the_programs_drop(make_loop):
     loop, runner = make_loop(48), Runner(machine([Opcode.COUNT, Opcode.END]), replica=None, registers={})
-    loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, runner))
+    loop.set_rule(0, Rule(frozenset({0}), {0: GroupExit(1, 0)}, runner))
     loop.process(0, record(0, b"frame"))
-    counts = {event: count for _, event, count in loop.take_counts() if event < Event.REPLICATED}
-    assert counts == {Event.RAN: 1, Event.ENGINE_FAULT: 1}
+    counts = {event: count for _, event, count in loop.take_counts() if event < PacketEvent.REPLICATED}
+    assert counts == {PacketEvent.RAN: 1, PacketEvent.ENGINE_FAULT: 1}
 
 
 @pytest.mark.parametrize("body", [[], [Opcode.PUT_SLICE | NOW << 32]])

@@ -11,19 +11,19 @@ from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.entries import (
     Catalog,
     Contents,
+    ContentsView,
     DefaultAction,
-    Group,
     Rejection,
     Schema,
+    SelectorGroup,
     TableEntry,
     Transaction,
     Update,
     Verb,
-    View,
 )
 from tasuki.forwarding.feeds import Feed, take_feed
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import MARKER, REVISION_MARKER, REVISIONS, Event, Exit, Rule, record
+from tasuki.forwarding.packets import MARKER, REVISION_MARKER, REVISIONS, GroupExit, PacketEvent, Rule, record
 from tasuki.writes.log import compact, record_of
 from tests.support.machine_code import machine_code_of
 from tests.support.programs import samples
@@ -47,7 +47,7 @@ class History:
                 if not isinstance(checked, Rejection):
                     transaction.apply(checked, schema, revision << 24 | index)
             self.records.append(record_of(revision, transaction.changes()))
-            self.entries[revision] = View(schema, contents).entries(schema.tables)
+            self.entries[revision] = ContentsView(schema, contents).entries(schema.tables)
 
 
 def draw_update(pool, random):
@@ -82,7 +82,7 @@ def stateless(program):
             )
             node = replace(node, actions=actions)
         nodes[name] = node
-    return replace(program, ingress=p4.Pipeline(program.ingress.start, nodes))
+    return replace(program, ingress=p4.ControlFlow(program.ingress.start, nodes))
 
 
 def distinct(pool):
@@ -155,15 +155,15 @@ def test_both_loops_keep_each_packet_at_its_revision():
         segment, random = Segment(program), Random(2)
         runner = segment.bind(segment.load_bank(p4.Entries()))
         feed(runner, history.records, floor=3, stamp=7)
-        loop.set_rule(1, Rule(frozenset({1}), {0: Exit(2, 5)}, runner))
-        loop.set_rule(2, Rule(frozenset({1}), {0: Exit(2, 6)}))
+        loop.set_rule(1, Rule(frozenset({1}), {0: GroupExit(2, 5)}, runner))
+        loop.set_rule(2, Rule(frozenset({1}), {0: GroupExit(2, 6)}))
         for frame in frames:
             marker = record(MARKER, REVISION_MARKER.pack(random.choice((1, 2)), random.randrange(13)))
             loop.process(1, marker * (random.random() < 0.3) + record(random.choice((1, 2)), frame) * 2)
         [(_, records, origins)] = loop.take()
         outcomes.append((loop.with_markers(2, records, origins), sorted(loop.take_counts())))
     assert outcomes[0] == outcomes[1]
-    assert any(event == Event.TOO_LATE for _, event, _ in outcomes[0][1])
+    assert any(event == PacketEvent.TOO_LATE for _, event, _ in outcomes[0][1])
 
 
 def test_a_modified_row_goes_on_counting():
@@ -189,7 +189,7 @@ def test_the_row_of_an_empty_group_makes_a_miss_and_no_shorter_prefix_wins():
     schema = Schema.of(program, [p4.ActionProfile("paths", ("hops",), 4, has_selector=True)])
     transaction = Transaction(Contents())
     for entity in (
-        Group("paths", 1),
+        SelectorGroup("paths", 1),
         TableEntry("hops", (p4.Masked(0x10, 0xF0),), calls=(p4.Call("show", (7,)),)),
         TableEntry("hops", (p4.Masked(0x11, 0xFF),), group=1),
     ):
@@ -198,7 +198,7 @@ def test_the_row_of_an_empty_group_makes_a_miss_and_no_shorter_prefix_wins():
     runner = segment.bind(segment.load_bank(p4.Entries()))
     feed(runner, [record_of(1, transaction.changes())])
     runner.meet(1)
-    interpreter = p4.Interpreter(program, View(schema, transaction.contents).entries(["hops"]))
+    interpreter = p4.Interpreter(program, ContentsView(schema, transaction.contents).entries(["hops"]))
     for key, shown in ((0x12, 7), (0x11, 0)):
         outcome = interpreter.process(1, samples.frame(a=key))
         assert samples.out_of(outcome) == shown
@@ -211,7 +211,7 @@ def test_the_row_of_an_empty_group_counts_a_hit():
     program = samples.program([table])
     schema = Schema.of(program, [p4.ActionProfile("paths", ("hops",), 4, has_selector=True)])
     transaction = Transaction(Contents())
-    for entity in (Group("paths", 1), TableEntry("hops", (p4.Masked(1, 0xFF),), group=1)):
+    for entity in (SelectorGroup("paths", 1), TableEntry("hops", (p4.Masked(1, 0xFF),), group=1)):
         transaction.apply(schema.check(Update(Verb.INSERT, entity)), schema, 1)
     segment = Segment(program)
     runner = segment.bind(segment.load_bank(p4.Entries()))

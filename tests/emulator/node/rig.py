@@ -77,8 +77,8 @@ def counting_segment(binding, cells, *, carried_bytes=0, rings=None):
         p4.Program(
             headers={header.name: header for header in headers},
             parser=p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("packet"),))}),
-            ingress=p4.Pipeline("all", {"all": table}),
-            egress=p4.Pipeline(),
+            ingress=p4.ControlFlow("all", {"all": table}),
+            egress=p4.ControlFlow(),
             deparser=(CARRIED_HEADER_PREFIX, "packet"),
             arrays={COUNT.name: p4.Array(COUNT.name, "register", COUNT.size, COUNT.width_bits)},
         )

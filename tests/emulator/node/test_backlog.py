@@ -7,12 +7,12 @@ import pytest
 from tasuki.emulator.datapath import Rate
 from tasuki.emulator.node.capacity import DEEP_QUEUE_S, FULL_BYTES, Backlog, capacity_of
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, Limit, Policer
-from tasuki.forwarding import Batch, Outbox
+from tasuki.forwarding import LinkOutbox, PacketBatch
 from tasuki.forwarding.packets import ORIGIN_BYTES
-from tasuki.wire.overload import Severity
+from tasuki.wire.overload import NoticeSeverity
 
 CAPACITY = capacity_of(8, 1)
-TENTH_OF_A_SECOND = Batch(bytes(100_000), bytes(ORIGIN_BYTES))
+TENTH_OF_A_SECOND = PacketBatch(bytes(100_000), bytes(ORIGIN_BYTES))
 
 
 def worst_complaints(outbox, tenths, *, arriving):
@@ -31,7 +31,7 @@ def worst_complaints(outbox, tenths, *, arriving):
 
 
 def queue_of(seconds):
-    outbox = Outbox()
+    outbox = LinkOutbox()
     for _ in range(round(seconds * 10)):
         outbox.put("large", TENTH_OF_A_SECOND)
     return outbox
@@ -39,19 +39,21 @@ def queue_of(seconds):
 
 def test_a_queue_that_drains_limits_only_excess_however_deep_it_is():
     assert worst_complaints(queue_of(10 * DEEP_QUEUE_S), 3000, arriving=0.9).keys() == {
-        ("large", Severity.EXCESS)
+        ("large", NoticeSeverity.EXCESS)
     }
 
 
 def test_a_queue_that_goes_on_growing_limits_its_deployment():
-    assert worst_complaints(Outbox(), 200, arriving=1.5)["large", Severity.STANDING] > LONG_OVERLOAD_S
+    assert (
+        worst_complaints(LinkOutbox(), 200, arriving=1.5)["large", NoticeSeverity.STANDING] > LONG_OVERLOAD_S
+    )
 
 
 @pytest.mark.parametrize("times_the_link", [1.5, 4, 8])
 def test_the_queue_of_a_lasting_overload_is_worked_off_and_the_link_stays_full(times_the_link):
     """A drain waits for all that is queued. A piece is 25 packets, and the link takes 100 a second."""
-    capacity, piece = capacity_of(20, 1), Batch(bytes(25_000), TENTH_OF_A_SECOND.origins)
-    outbox, backlog, policer = Outbox(), Backlog(), Policer("large", Rate(1, 1), Rate(1, 1))
+    capacity, piece = capacity_of(20, 1), PacketBatch(bytes(25_000), TENTH_OF_A_SECOND.origins)
+    outbox, backlog, policer = LinkOutbox(), Backlog(), Policer("large", Rate(1, 1), Rate(1, 1))
     limit, offered_pps, owed_pieces, carried = policer.limits[0], 2500 * times_the_link, 0.0, 0
     for tenth in range(1800):
         limit.admitted_pps = min(offered_pps, limit.pps or offered_pps)
@@ -63,17 +65,19 @@ def test_the_queue_of_a_lasting_overload_is_worked_off_and_the_link_stays_full(t
         stood_s = {
             each.severity: each.stood_s for each in backlog.look(outbox.sizes_bytes(), capacity, tenth / 10)
         }
-        excess_s = stood_s.get(Severity.EXCESS, 0)
-        policer.step(stood_s.get(Severity.STANDING, 0), excess_s, is_full=Severity.FULL in stood_s)
+        excess_s = stood_s.get(NoticeSeverity.EXCESS, 0)
+        policer.step(
+            stood_s.get(NoticeSeverity.STANDING, 0), excess_s, is_full=NoticeSeverity.FULL in stood_s
+        )
     assert outbox.size_bytes / capacity.bytes_per_s < 1.5 * DEEP_QUEUE_S
     assert carried == 18_000
 
 
 def queue_behind_one_port(sent_pieces, released_pieces=lambda _: 0):
     """Runs a port and a link of 10 pieces a tenth. Gives the deepest queue, and how much was shed."""
-    capacity, piece = capacity_of(20, 1), Batch(bytes(25_000), TENTH_OF_A_SECOND.origins)
+    capacity, piece = capacity_of(20, 1), PacketBatch(bytes(25_000), TENTH_OF_A_SECOND.origins)
     policer = Policer("large", Rate(1e6, 1e6), Rate(1e9, 1e9), mtu_bytes=1500)
-    outbox, backlog, limit, deepest_s, shed = Outbox(), Backlog(), policer.limits[0], 0, 0
+    outbox, backlog, limit, deepest_s, shed = LinkOutbox(), Backlog(), policer.limits[0], 0, 0
     for tenth in range(600):
         pieces = min(sent_pieces, round((limit.pps or 1e9) / 250))
         limit.admitted_pps, limit.has_shed, shed = (
@@ -88,7 +92,9 @@ def queue_behind_one_port(sent_pieces, released_pieces=lambda _: 0):
             {each.severity: each.stood_s for each in backlog.look(outbox.sizes_bytes(), capacity, tenth / 10)}
         )
         policer.step(
-            heard[Severity.STANDING], heard[Severity.EXCESS], flood_bytes_per_s=heard[Severity.FLOOD]
+            heard[NoticeSeverity.STANDING],
+            heard[NoticeSeverity.EXCESS],
+            flood_bytes_per_s=heard[NoticeSeverity.FLOOD],
         )
         deepest_s = max(deepest_s, outbox.size_bytes / capacity.bytes_per_s)
     return deepest_s, shed
@@ -110,7 +116,7 @@ def test_senders_are_stopped_the_sooner_the_faster_their_queue_grows(mb_per_s, s
     backlog = Backlog()
     for tenth in range(1, 1000):
         heard = backlog.look({"large": tenth * mb_per_s * 100_000}, capacity_of(1e4, 1), tenth / 10)
-        if any(each.severity is Severity.FULL for each in heard):
+        if any(each.severity is NoticeSeverity.FULL for each in heard):
             break
     assert stopped_from_mb <= tenth * mb_per_s / 10 <= stopped_from_mb + mb_per_s / 10
 
@@ -119,7 +125,7 @@ def test_only_the_deployments_that_fill_a_links_memory_are_stopped():
     outbox = queue_of(FULL_BYTES / CAPACITY.bytes_per_s + 1)
     outbox.put("small", TENTH_OF_A_SECOND)
     assert [complaint[:2] for complaint in Backlog().look(outbox.sizes_bytes(), CAPACITY, 0)] == [
-        ("large", Severity.FULL)
+        ("large", NoticeSeverity.FULL)
     ]
 
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from tasuki.emulator.node.cpu_ports import CpuPorts
-from tasuki.forwarding.controller_queue import Reading
+from tasuki.forwarding.controller_queue import QueueReading
 from tasuki.forwarding.cpu_port import (
     MOST_IN_A_BURST,
     MOST_PPS,
@@ -21,7 +21,7 @@ from tasuki.wire.p4runtime.externs import NumberedPacketsOrder, QueueOrder
 
 
 def fetch(stream: str, wait_s: float) -> QueueOrder:
-    return QueueOrder("app", (1, 0), frozenset({""}), Reading("", stream), wait_s)
+    return QueueOrder("app", (1, 0), frozenset({""}), QueueReading("", stream), wait_s)
 
 
 async def test_a_fetch_that_was_waiting_leaves_a_packet_for_the_next():

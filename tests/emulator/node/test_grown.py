@@ -9,8 +9,8 @@ from scapy.layers.l2 import Ether
 
 from tasuki import p4
 from tasuki.emulator.engine import Segment, fingerprint
-from tasuki.emulator.node.grown import MOST_REMEMBERED_FRAMES, Memory
-from tasuki.forwarding import Binding, Deliver, Forward, Hop, Ingress, Resume, Run
+from tasuki.emulator.node.grown import MOST_REMEMBERED_FRAMES, GrownFrames
+from tasuki.forwarding import Binding, Deliver, Forward, Ingress, NextHop, Resume, Run
 from tasuki.forwarding.packets import record
 from tests.emulator.node.test_hosts import socket_keeper_apart
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, Graph, stateless
@@ -36,7 +36,7 @@ def segment_of(body, parsed):
         headers={header.name: header for header in headers},
         parser=p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract(parsed.name),))}),
         ingress=samples.pipeline(samples.step("all", *body)),
-        egress=p4.Pipeline(),
+        egress=p4.ControlFlow(),
         deparser=("outer", parsed.name),
     )
     segment = Segment(program)
@@ -167,14 +167,14 @@ async def test_a_frame_that_is_buffered_once_it_has_grown_is_answered(start_rig)
     rig.send(frame_to(WRAPPED, 5, TENANT_MTU_BYTES))
     await until(lambda: rig.progress(1)["a"].admitted["west"] == 2)
     graph = growing_on_a(2, by="d", deliver_to=rig.deliver_to)
-    graph.add("a", Resume(1, 0, 2), {0: (Hop("d", 0),)})
+    graph.add("a", Resume(1, 0, 2), {0: (NextHop("d", 0),)})
     await rig.flip(graph.routes())
     await until(lambda: len(rig.received) == 2)
     assert answers(rig) == [(VNI, 5)]
 
 
 def remembering(frames):
-    memory = Memory(lambda frame: (fingerprint(frame), frame))
+    memory = GrownFrames(lambda frame: (fingerprint(frame), frame))
     for frame in frames:
         memory.remember(record(0, frame), 1)
     return memory

@@ -16,25 +16,25 @@ from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.handshake import Handshake
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.errors import InputError
-from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, NodeMachine, PacketBatch, Phase
 from tasuki.forwarding.messages import (
     Bind,
     Broken,
+    CellsReceipt,
+    CellsUpdate,
+    CellWrites,
     Close,
     Commit,
     Confirm,
     Grant,
     LeaseProbe,
     LeaseReply,
-    Offer,
     Pair,
     Rebind,
     Recall,
-    Receipt,
+    StampOffer,
     Status,
     Unbind,
-    Update,
-    Writes,
 )
 from tasuki.forwarding.packets import record
 from tasuki.forwarding.terms import Stamp, Standing, Vote
@@ -111,7 +111,7 @@ def random_item(rng):
         return Stamp(rng.randrange(3), rng.randrange(3), rng.randrange(9))
 
     address = 100 + entry, generation, flip()
-    offers = {COUNT.id: Offer(stamp(), {generation: Standing(rng.randrange(3), flip(), flip(), flip())})}
+    offers = {COUNT.id: StampOffer(stamp(), {generation: Standing(rng.randrange(3), flip(), flip(), flip())})}
     pair = Pair(rng.randrange(3), *(flip() for _ in range(5)), stamp(), rng.choice([None, stamp()]), flip())
     lease = generation, 100, 0, rng.random(), rng.randrange(3), (rng.randrange(6),) * rng.randrange(3)
     rare = [
@@ -128,10 +128,10 @@ def random_item(rng):
     usual = [
         Bind(generation),
         Confirm(generation),
-        Writes(*address, (Update(COUNT.id, rng.choice([None, stamp()]), stamp(), cells),)),
-        Receipt(*address, stamp()),
+        CellWrites(*address, (CellsUpdate(COUNT.id, rng.choice([None, stamp()]), stamp(), cells),)),
+        CellsReceipt(*address, stamp()),
         Status(*address, rng.choice("bd"), offers, rng.randrange(3), rng.randrange(3), flip(), flip(), pair),
-        Batch(record(100 + entry, Packet(rng.randrange(70), 0).frame()), b""),
+        PacketBatch(record(100 + entry, Packet(rng.randrange(70), 0).frame()), b""),
     ]
     return rng.choice(rare if rng.random() < 0.1 else usual)
 

@@ -18,9 +18,17 @@ from tasuki.forwarding import NodeMachine, Phase
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.traffic.holds import MOST_HELD_BYTES
 from tasuki.forwarding.messages import Bind, Close
-from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, Rule, record, split_records
+from tasuki.forwarding.packets import (
+    EXCESS,
+    MOST_EXCESS_S,
+    GroupExit,
+    PacketEvent,
+    Rule,
+    record,
+    split_records,
+)
 from tasuki.priorities import cores_for_nodes
-from tasuki.wire.overload import OverloadRelay, Severity, notice_socket, take_notices
+from tasuki.wire.overload import NoticeSeverity, OverloadRelay, notice_socket, take_notices
 from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import VNI, square, stateless
 from tests.support.keyrings import keyring
@@ -269,10 +277,10 @@ def test_a_slow_segment_spends_only_so_long_on_excess_while_others_wait():
 
     slow = Slow()
     loop = PacketLoop(48, lambda: slow.cpu_s)
-    loop.set_rule(1, Rule(frozenset({0}), {0: Exit(1, 1)}, slow))
+    loop.set_rule(1, Rule(frozenset({0}), {0: GroupExit(1, 1)}, slow))
     loop.process(0, record(1 | EXCESS, b"excess") * 10 + record(1, b"within") * 10)
     counts = {event: count for _, event, count in loop.take_counts()}
-    assert (counts[Event.RAN], counts[Event.OVER_DEMAND]) == (13, 7)
+    assert (counts[PacketEvent.RAN], counts[PacketEvent.OVER_DEMAND]) == (13, 7)
 
 
 @pytest.mark.parametrize(("cores", "left"), [(1, 1), (4, 4), (8, 7), (32, 29), (256, 252)])
@@ -315,5 +323,5 @@ async def test_packets_are_shed_where_they_enter_before_a_slow_flip_overflows_a_
             machine.advance()
             overload.report_full_holds(directory, machine, second)
             assert second * len(batch) > MOST_HELD_BYTES / 2 or not take_notices(directory, ingress).stood_s
-        await until(lambda: ("tenant", Severity.FULL) in take_notices(directory, ingress).stood_s)
+        await until(lambda: ("tenant", NoticeSeverity.FULL) in take_notices(directory, ingress).stood_s)
     assert not machine.counts()

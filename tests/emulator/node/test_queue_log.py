@@ -7,7 +7,14 @@ import pytest
 
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.queue_log import recover
-from tasuki.forwarding.controller_queue import PACKET_IN, ROOM_BYTES, HandOver, Message, Reading, position_key
+from tasuki.forwarding.controller_queue import (
+    PACKET_IN,
+    ROOM_BYTES,
+    HandOver,
+    Message,
+    QueueReading,
+    position_key,
+)
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.wire.p4runtime.externs import QueueOrder
 
@@ -44,7 +51,7 @@ def act_at_random(ports: CpuPorts, rng: random.Random, step: int) -> None:
         roles, role = frozenset(rng.sample("xy", rng.choice((0, 1, 2, 2, 2)))), rng.choice("xy")
         name = ports.serve(QueueOrder(deployment, (1, step), roles, None)).queue
         confirmed = {position_key(name, PACKET_IN): rng.randrange(30)}
-        reading = Reading(role, rng.choice("sssst"), name, 0, confirmed)
+        reading = QueueReading(role, rng.choice("sssst"), name, 0, confirmed)
         ports.serve(QueueOrder(deployment, (1, step), roles, reading))
     elif draw < 0.97:
         ports.hand_over(HandOver(seal=(deployment,)))

@@ -8,8 +8,8 @@ from tasuki.emulator.node.capacity import Backlog, LinkState, capacity_of
 from tasuki.emulator.node.overload import Overload
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S
 from tasuki.emulator.node.trend import LaneBacklogs
-from tasuki.forwarding import Outbox
-from tasuki.wire.overload import Severity, notice_socket, take_notices
+from tasuki.forwarding import LinkOutbox
+from tasuki.wire.overload import NoticeSeverity, notice_socket, take_notices
 from tests.emulator.node.rig import Packet, directory_of
 from tests.emulator.node.test_backlog import CAPACITY, TENTH_OF_A_SECOND, queue_of
 from tests.support.graphs import VNI, square, stateless
@@ -39,14 +39,14 @@ def shed_from_s_by_its_reader(queue):
 
 
 def shed_from_s_by_its_sender(queue):
-    backlog, outbox = Backlog(), Outbox()
+    backlog, outbox = Backlog(), LinkOutbox()
     for now, size_bytes, served_bytes in queue:
         while outbox.packet_bytes < size_bytes:
             outbox.put("tenant", TENTH_OF_A_SECOND)
         outbox.take(outbox.packet_bytes - size_bytes)
         link = LinkState(served_bytes, is_socket_full=True)
         if any(
-            each.severity is Severity.STANDING
+            each.severity is NoticeSeverity.STANDING
             for each in backlog.look(outbox.sizes_bytes(), capacity_of(1e4, 1), now, link)
         ):
             return now
@@ -68,7 +68,7 @@ def shed_from_s_while_deferred(queue):
         for now, machine.size_bytes, _ in queue:
             overload.report_deferred(directory, machine, now)
             if (
-                take_notices(directory, notices).stood_s.get(("tenant", Severity.STANDING), 0)
+                take_notices(directory, notices).stood_s.get(("tenant", NoticeSeverity.STANDING), 0)
                 >= LONG_OVERLOAD_S
             ):
                 return now
@@ -120,7 +120,7 @@ def test_a_queue_behind_a_snapshot_that_the_link_is_paying_off_is_draining():
         outbox.put("large", TENTH_OF_A_SECOND)
         link = LinkState(debt_bytes=(8 - second) * CAPACITY.bytes_per_s)
         assert {each.severity for each in backlog.look(outbox.sizes_bytes(), CAPACITY, second, link)} <= {
-            Severity.EXCESS
+            NoticeSeverity.EXCESS
         }
 
 

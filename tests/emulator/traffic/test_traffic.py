@@ -18,7 +18,7 @@ from tasuki.emulator.engine import (
     send_datagrams,
     sift_packets,
 )
-from tasuki.emulator.traffic import Sample, Tally, Tenant, Traffic, Vectors, packets
+from tasuki.emulator.traffic import FlowSample, Traffic, TrafficTally, TrafficTenant, Vectors, packets
 from tasuki.emulator.traffic.checker import NOBODY, Checker
 from tasuki.emulator.traffic.flows import make_flows
 from tasuki.emulator.traffic.sender import Sender, now_us
@@ -34,14 +34,14 @@ def vectors(version):
     def sample(flow):
         frame = bytes([flow]) + bytes(59)
         out = bytes([flow, version]) + bytes(COUNTER_AT + 1) + b"\1" + bytes(36)
-        return Sample(1, frame, None, None) if flow == DROPPED_FLOW else Sample(1, frame, 2, out)
+        return FlowSample(1, frame, None, None) if flow == DROPPED_FLOW else FlowSample(1, frame, 2, out)
 
     return Vectors(tuple(map(sample, range(FLOWS))), COUNTER_AT)
 
 
 def tenant(deliver_to="127.0.0.1:9", pps=1000):
     ports = (Port(1, "west", 71, deliver_to), Port(2, "east", 72, deliver_to))
-    return Tenant("t", Service(ports, (Demand(1, 2, pps, MEAN_BYTES),)), vectors(1))
+    return TrafficTenant("t", Service(ports, (Demand(1, 2, pps, MEAN_BYTES),)), vectors(1))
 
 
 class Fabric:
@@ -105,7 +105,7 @@ def test_a_late_sender_keeps_within_a_second_of_its_demands_bytes(bench):
 
 def test_no_train_holds_the_packets_of_two_ports():
     ports = (Port(1, "west", 81, "127.0.0.1:9"), Port(2, "east", 82, "127.0.0.1:9"))
-    other = Tenant("u", Service(ports, (Demand(1, 2, 1000, MEAN_BYTES),)), vectors(1))
+    other = TrafficTenant("u", Service(ports, (Demand(1, 2, 1000, MEAN_BYTES),)), vectors(1))
     fabric = Fabric()
     sender = Sender(make_flows([tenant(), other]), fabric.vxlan)
     with fabric.socket:
@@ -164,7 +164,7 @@ def test_a_lost_write_to_a_register_is_seen_once(bench):
 
 
 def test_the_programs_verdict_explains_only_packets_that_it_may_drop():
-    tally = Tally(sent=100, droppable=10, right=80)
+    tally = TrafficTally(sent=100, droppable=10, right=80)
     assert (tally.lost({"program": 20}), tally.unexplained({"program": 20})) == (10, 0)
     assert (tally.lost({"program": 10, "no_path": 4}), tally.unexplained({"program": 10, "no_path": 4})) == (
         10,

@@ -6,7 +6,7 @@ from itertools import count, product
 
 from tasuki.fabric import ArrayNeed, Needs, SwitchModel, TableNeed, pack
 from tasuki.split.result import Limits
-from tasuki.split.search import EVERY_CLASS, Problem, Unit, Value, solve
+from tasuki.split.search import EVERY_CLASS, SearchUnit, SplitProblem, Value, solve
 
 TINY = SwitchModel("tiny", 2, 2, 8, 4, 1, 0, 0)
 SMALL = SwitchModel("small", 4, 4, 16, 8, 2, 0, 0)
@@ -27,12 +27,14 @@ def random_problem(seed, size, *, passes=True):
         sram, tcam = rng.choice([0, 1, 2, 3, 6]) * staged, rng.choice([0, 0, 0, 2, 4]) * staged
         follows = (ordered[i],) if i in ordered else ()
         units.append(
-            Unit(f"t{i}", sram, tcam, staged, (array,) * (i in array_users), tuple(after), follows, i in pure)
+            SearchUnit(
+                f"t{i}", sram, tcam, staged, (array,) * (i in array_users), tuple(after), follows, i in pure
+            )
         )
         values.append(_random_value(rng, i, tuple(r for r in range(size) if i in reads[r]), passes))
     values.append(Value("port", 9, (), (rng.randrange(size),)))
     overhead_bits = tuple(rng.randint(-8, 3) for _ in range(2)) if passes else (0,)
-    return Problem(tuple(units), tuple(values), overhead_bits=overhead_bits)
+    return SplitProblem(tuple(units), tuple(values), overhead_bits=overhead_bits)
 
 
 def _random_value(rng, writer, readers, passes):

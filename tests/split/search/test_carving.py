@@ -8,7 +8,7 @@ import pytest
 from tasuki.fabric import Demand, Port, Service
 from tasuki.split import Carving, Limits, Split, split
 from tasuki.workload import FAMILIES, RMT, clos
-from tasuki.workload.families import Tenant
+from tasuki.workload.families import FamilyTenant
 from tests.support.chains import differences
 
 SERVICE = Service((Port(1, "a", 1), Port(2, "b", 2)), (Demand(1, 2, 1, 256),))
@@ -25,7 +25,7 @@ def cut(version, carving=None, previous=None) -> Split:
 
 
 def drawn(family, seed):
-    return next(FAMILIES[family].versions(Tenant("a", SERVICE, 120, (), seed), clos(), Random(seed)))
+    return next(FAMILIES[family].versions(FamilyTenant("a", SERVICE, 120, (), seed), clos(), Random(seed)))
 
 
 @pytest.mark.parametrize("family", ["modular", "tangled"])

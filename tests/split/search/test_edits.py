@@ -3,7 +3,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from tasuki.split.search import Problem, Start, Unit, Value
+from tasuki.split.search import SearchUnit, SplitProblem, Start, Value
 from tests.split.search.problems import check, random_problem, search, ticks
 
 
@@ -13,7 +13,7 @@ def changed_segments(before, after):
 
 def with_new_feature(problem):
     first = len(problem.units)
-    units = (Unit("new0", 2), Unit("new1", 2, after=((first, 1),)))
+    units = (SearchUnit("new0", 2), SearchUnit("new1", 2, after=((first, 1),)))
     return replace(
         problem,
         units=problem.units + units,
@@ -62,13 +62,13 @@ def test_the_split_of_quite_another_program_is_a_valid_start(seed):
 
 
 def test_a_new_reader_gets_its_own_run_of_a_table_whose_result_is_carried_to_older_ones():
-    units = [Unit("classify", 4, repeatable=True)]
+    units = [SearchUnit("classify", 4, repeatable=True)]
     for i, blocks in enumerate((60, 64, 64, 64, 8)):
-        units.append(Unit(f"t{i}", blocks, after=((0, 1),) * (i == 1), follows=(i,) * (i > 0)))
-    problem = Problem(tuple(units), (Value("class", 8, (0,), (2,)),))
+        units.append(SearchUnit(f"t{i}", blocks, after=((0, 1),) * (i == 1), follows=(i,) * (i > 0)))
+    problem = SplitProblem(tuple(units), (Value("class", 8, (0,), (2,)),))
     first = search(problem)
-    newcomer = Unit("new", 8, after=((0, 1),), follows=(5,))
-    grown = Problem((*units, newcomer), (Value("class", 8, (0,), (2, 6)),))
+    newcomer = SearchUnit("new", 8, after=((0, 1),), follows=(5,))
+    grown = SplitProblem((*units, newcomer), (Value("class", 8, (0,), (2, 6)),))
     second = search(grown, start=replace(first.restart, edited=frozenset({"new"})))
     check(grown, second)
     assert (sum(second.cut_bits), changed_segments(first, second)) == (8, 1)

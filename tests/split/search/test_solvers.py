@@ -4,13 +4,13 @@ import pytest
 
 from tasuki.fabric import ArrayNeed, Refusal
 from tasuki.split import Limits
-from tasuki.split.search import Problem, Unit, Value, solve
+from tasuki.split.search import SearchUnit, SplitProblem, Value, solve
 from tests.split.search.problems import TINY, brute_force, check, random_problem, search, ticks
 
 
 def chain(length, bits=8):
-    units = [Unit(f"t{i}", 1, after=((i - 1, 1),) if i else ()) for i in range(length)]
-    return Problem(tuple(units), tuple(Value(f"v{i}", bits, (i,), (i + 1,)) for i in range(length - 1)))
+    units = [SearchUnit(f"t{i}", 1, after=((i - 1, 1),) if i else ()) for i in range(length)]
+    return SplitProblem(tuple(units), tuple(Value(f"v{i}", bits, (i,), (i + 1,)) for i in range(length - 1)))
 
 
 @pytest.mark.parametrize("solver", ["default", "hermes", "source-order"])
@@ -84,23 +84,23 @@ def test_more_time_never_carries_more_even_where_the_estimate_misleads(seed):
 
 
 def test_a_class_that_no_walk_watches_at_first_is_not_overlooked():
-    units = (Unit("a", 40), Unit("b", 10), Unit("c", 40, after=((0, 1), (1, 1))))
+    units = (SearchUnit("a", 40), SearchUnit("b", 10), SearchUnit("c", 40, after=((0, 1), (1, 1))))
     values = (Value("rare", 64, (1,), (2,), classes=1 << 77), Value("common", 8, (0,), (2,)))
-    assert search(Problem(units, values, overhead_bits=(0,) * 100)).cut_bits == (8,)
+    assert search(SplitProblem(units, values, overhead_bits=(0,) * 100)).cut_bits == (8,)
 
 
 def test_a_table_is_repeated_where_that_is_cheaper_than_carrying_its_result():
-    classify = Unit("classify", 1, repeatable=True)
-    readers = [Unit(f"reader{i}", 40, after=((0, 1),)) for i in range(3)]
-    solution = search(Problem((classify, *readers), (Value("class", 32, (0,), (1, 2, 3)),)))
+    classify = SearchUnit("classify", 1, repeatable=True)
+    readers = [SearchUnit(f"reader{i}", 40, after=((0, 1),)) for i in range(3)]
+    solution = search(SplitProblem((classify, *readers), (Value("class", 32, (0,), (1, 2, 3)),)))
     assert solution.worst_bits == 0
     assert all(0 in units for units in solution.segments)
 
 
 def test_values_of_exclusive_classes_overlay():
     values = (Value("v4", 32, (0,), (1,), classes=0b01), Value("v6", 24, (0,), (1,), classes=0b10))
-    units = (Unit("a", 60), Unit("b", 60, after=((0, 1),)))
-    assert search(Problem(units, values, overhead_bits=(0, 2))).cut_bits == (32,)
+    units = (SearchUnit("a", 60), SearchUnit("b", 60, after=((0, 1),)))
+    assert search(SplitProblem(units, values, overhead_bits=(0, 2))).cut_bits == (32,)
 
 
 def test_the_users_of_an_array_stay_together_with_all_between_them():
@@ -118,12 +118,12 @@ def test_a_program_of_more_segments_than_annealing_handles_is_still_split():
 
 
 def test_segments_that_fit_to_the_last_block_are_found():
-    units = tuple(Unit(f"t{i}", blocks) for i, blocks in enumerate([33, 33, 20, 20, 11, 11]))
-    assert len(search(Problem(units, ()), max_segments=2).segments) == 2
+    units = tuple(SearchUnit(f"t{i}", blocks) for i, blocks in enumerate([33, 33, 20, 20, 11, 11]))
+    assert len(search(SplitProblem(units, ()), max_segments=2).segments) == 2
 
 
 def test_a_table_too_large_for_any_switch_is_refused_with_no_proof_since_it_could_be_sharded():
-    refusal = search(Problem((Unit("small", 1), Unit("huge", 65, 40)), ()))
+    refusal = search(SplitProblem((SearchUnit("small", 1), SearchUnit("huge", 65, 40)), ()))
     assert [(r.code, r.needed, r.available, r.proven, r.subjects) for r in refusal.reasons] == [
         ("sram", 65, 64, False, ("huge",)),
         ("tcam", 40, 32, False, ("huge",)),
@@ -131,7 +131,7 @@ def test_a_table_too_large_for_any_switch_is_refused_with_no_proof_since_it_coul
 
 
 def test_an_array_too_large_for_a_stage_is_refused_with_no_proof_since_it_could_be_sharded():
-    (reason,) = search(Problem((Unit("count", arrays=(ArrayNeed("flows", 17),)),), ())).reasons
+    (reason,) = search(SplitProblem((SearchUnit("count", arrays=(ArrayNeed("flows", 17),)),), ())).reasons
     assert (reason.code, reason.proven, reason.subjects) == ("sram", False, ("flows",))
 
 
@@ -139,7 +139,7 @@ def test_a_chain_between_the_users_of_an_array_is_named():
     units = list(chain(6).units)
     for user in (0, 5):
         units[user] = replace(units[user], arrays=(ArrayNeed("flows", 1),))
-    (reason,) = search(Problem(tuple(units), ())).reasons
+    (reason,) = search(SplitProblem(tuple(units), ())).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("stages", 6, 4, False)
     assert reason.subjects == ("t0", "t1", "t2", "t3", "t4", "t5")
 
@@ -151,7 +151,9 @@ def test_a_chain_too_long_for_the_route_is_refused():
 
 
 def test_tables_that_cannot_share_switches_are_refused_without_a_claim_of_proof():
-    (reason,) = search(Problem(tuple(Unit(f"t{i}", 40) for i in range(3)), ()), max_segments=2).reasons
+    (reason,) = search(
+        SplitProblem(tuple(SearchUnit(f"t{i}", 40) for i in range(3)), ()), max_segments=2
+    ).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("max_hops", 3, 2, False)
 
 
@@ -160,6 +162,8 @@ def test_a_table_gets_another_model_if_the_usual_one_has_none_of_its_kind_of_mem
         replace(TINY, tcam_blocks_per_stage=0),
         replace(TINY, registers_per_stage=0),
     )
-    problem = Problem((Unit("acl", 1, 1), Unit("count", arrays=(ArrayNeed("flows", 1),))), ())
+    problem = SplitProblem(
+        (SearchUnit("acl", 1, 1), SearchUnit("count", arrays=(ArrayNeed("flows", 1),))), ()
+    )
     found = solve(problem, Limits(without_tcam, 10, larger=(without_arrays,)), time_limit_s=1, clock=ticks())
     assert len(found.segments) == 2

@@ -7,14 +7,14 @@ from tasuki.split.search.annealing.edits import mend
 from tasuki.split.search.annealing.native import NativeWalk
 from tasuki.split.search.annealing.prices import CostModel, Weights, closed
 from tasuki.split.search.annealing.walk import walk
-from tasuki.split.search.graph import Graph
+from tasuki.split.search.graph import UnitGraph
 from tests.split.search.problems import SMALL, check, random_problem, search
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_the_native_walk_makes_exactly_the_moves_of_its_python_twin(seed):
     problem = random_problem(seed, 40, passes=seed % 4 > 0)
-    graph = Graph(problem, SMALL)
+    graph = UnitGraph(problem, SMALL)
     mended = mend(graph, search(problem, solver="source-order").restart)
     kept = tuple(closed(slot) if seed % 3 == 0 and i == 1 else slot for i, slot in enumerate(mended.kept))
     cost_model = CostModel(

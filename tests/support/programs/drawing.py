@@ -11,7 +11,7 @@ from random import Random
 
 from tasuki import p4
 from tasuki.p4 import Const, Field, Op
-from tasuki.p4.interpreter.packet import Packet, ParserError
+from tasuki.p4.interpreter.packet import ParsedPacket, ParserError
 from tasuki.p4.interpreter.parser import next_state, run_step
 
 Packets = list[tuple[int, bytes]]
@@ -77,7 +77,7 @@ def _draw_replicas(
     table: p4.Table, number: int, ports: Sequence[int], random: Random, *, lengths: Sequence[int]
 ) -> p4.MulticastGroup | p4.CloneSession:
     chosen = random.sample(ports, random.randint(0, len(ports)))
-    replicas = tuple(p4.Replica(port, random.randrange(4)) for port in chosen)
+    replicas = tuple(p4.GroupReplica(port, random.randrange(4)) for port in chosen)
     if table.name == p4.MULTICAST_GROUPS:
         return p4.MulticastGroup(number, replicas)
     return p4.CloneSession(number, replicas, random.choice(lengths))
@@ -128,7 +128,7 @@ class _Steering:
 
     def __init__(self, program: p4.Program, port: int, values: _Values, random: Random) -> None:
         self._program, self._values, self._random = program, values, random
-        self.packet = Packet(program, random.randbytes(_FRAME_BYTES), p4.State(), random)
+        self.packet = ParsedPacket(program, random.randbytes(_FRAME_BYTES), p4.ArrayState(), random)
         self.packet.put(p4.INGRESS_PORT, port)
         self._spans: dict[Field, Span] = {}
         self._settled = 0  # a mask of the frame's bits that an earlier select relies on

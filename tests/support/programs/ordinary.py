@@ -71,14 +71,14 @@ class _Draw:
         states.append(ParserState("port", (), (p4.INGRESS_PORT,), (by_port,), "start"))
         return p4.Parser("port" if chance() < 0.2 else "start", {state.name: state for state in states})
 
-    def _pipeline(self, length: int) -> p4.Pipeline:
+    def _pipeline(self, length: int) -> p4.ControlFlow:
         first = len(self._nodes)
         shown = (Assign(self._random.choice(_HEADER_FIELDS), field) for field in _META_FIELDS)
         last = self._add(samples.step(f"show{first}", *(s for s in shown if self._random.random() < 0.4)))
         start = self._block(length, 3, last)
         if self._random.random() < 0.4:
             start = self._add(p4.Conditional(f"if{len(self._nodes)}", valid("note"), start, None))
-        return p4.Pipeline(start, p4.in_program_order(start, self._nodes))
+        return p4.ControlFlow(start, p4.in_program_order(start, self._nodes))
 
     def _add(self, node: p4.Node) -> str:
         self._nodes[node.name] = node

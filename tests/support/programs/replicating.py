@@ -122,7 +122,7 @@ def everything(
     not_in_egress = ("clone", "clone_and_exit") if deparser else ()
     in_egress = {name: body for name, body in common.items() if name not in not_in_egress} | in_egress
 
-    def nodes(name: str, bodies: dict, shown: list[p4.Expression]) -> p4.Pipeline:
+    def nodes(name: str, bodies: dict, shown: list[p4.Expression]) -> p4.ControlFlow:
         actions = tuple(p4.Action(f"{name}.{each}", (p4.Parameter("p", 7),), bodies[each]) for each in bodies)
         showing = (Assign(OUT, op("+", op("*", OUT, 31), value)) for value in shown)
         tables = [samples.step(f"{name}_show", *showing, then=f"{name}_0")]
@@ -161,12 +161,12 @@ def with_requests(program: p4.Program, random: Random) -> bytes:
         session = Assign(SESSION, Const(random.randint(0, 3)))
         return replace(action, body=(session, request(kind, random.randint(1, 2)), *action.body))
 
-    def changed(pipeline: p4.Pipeline, unfit: tuple) -> p4.Pipeline:
+    def changed(pipeline: p4.ControlFlow, unfit: tuple) -> p4.ControlFlow:
         nodes, kinds = dict(pipeline.nodes), [kind for kind in wanted if kind not in unfit]
         for name, node in nodes.items():
             if isinstance(node, p4.Table):
                 nodes[name] = replace(node, actions=tuple(asking(action, kinds) for action in node.actions))
-        return p4.Pipeline(pipeline.start, nodes)
+        return p4.ControlFlow(pipeline.start, nodes)
 
     ingress, egress = (
         changed(program.ingress, (RECIRCULATE,)),

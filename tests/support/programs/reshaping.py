@@ -11,7 +11,7 @@ from random import Random
 from tasuki import p4
 from tasuki.p4 import Assign, Const, Field, op, valid
 from tasuki.workload.programs import control
-from tasuki.workload.programs.control import Apply, Block, Branch
+from tasuki.workload.programs.control import AppliedRows, Block, Branch
 from tests.support.programs import samples
 
 _TAG, _NET, _WIDE_NET, _LABEL, _PORTS, _OPTIONS = range(1, 7)
@@ -141,7 +141,7 @@ class _Draw:
     def _first_copies(self) -> Block:
         """Many programs begin by gathering their lookup keys in metadata."""
         copies = [self._copy_to_metadata(self._header()) for _ in range(self._random.choice([0, 2, 4]))]
-        return (Apply(samples.step("gather", *copies)),)
+        return (AppliedRows(samples.step("gather", *copies)),)
 
     def _block(self, length: int, nesting: int) -> Block:
         steps = []
@@ -173,7 +173,7 @@ class _Draw:
         ]
         return self._random.choice(tests)
 
-    def _table(self, header: str, nesting: int) -> Apply:
+    def _table(self, header: str, nesting: int) -> AppliedRows:
         """A table whose actions are mostly about this header."""
         random = self._random
         fields = sorted({self._readable() for _ in range(random.choice([0, 1, 1, 2]))})
@@ -185,7 +185,7 @@ class _Draw:
             table = replace(table, selector=self._calculation())
         arm = random.choice([control.HIT, control.MISS, "do0"])
         has_arm = keys and nesting and self._chance(0.2)
-        return Apply(table, arms={arm: self._block(1, nesting - 1)} if has_arm else {})
+        return AppliedRows(table, arms={arm: self._block(1, nesting - 1)} if has_arm else {})
 
     def _action(self, name: str, header: str) -> p4.Action:
         self._parameters = []
@@ -241,11 +241,11 @@ class _Draw:
         ]
         return self._random.choices(uses, [6, 1, 1, 1, 1, 1, 0.5])
 
-    def _report(self) -> Apply:
+    def _report(self) -> AppliedRows:
         """Shows some of the metadata, so that the rest is dead where its last reader has run."""
         shown = [name for name in _LAYOUTS["report"] if name in _METADATA and self._chance(0.4)]
         copies = [Assign(Field("report", name), Field("meta", name)) for name in shown]
-        return Apply(samples.step("report", *[p4.SetValid("report")] * bool(shown), *copies))
+        return AppliedRows(samples.step("report", *[p4.SetValid("report")] * bool(shown), *copies))
 
     def _calculation(self) -> p4.Calculation:
         return p4.Calculation("crc16", tuple(self._readable() for _ in range(self._random.randint(1, 3))))

@@ -13,10 +13,10 @@ _SWAPS_PER_NODE = 20
 def wrapped(program: p4.Program, condition: p4.Expression = ALWAYS_TRUE) -> p4.Program:
     """With each pipeline inside one test."""
 
-    def wrap(pipeline: p4.Pipeline, name: str) -> p4.Pipeline:
+    def wrap(pipeline: p4.ControlFlow, name: str) -> p4.ControlFlow:
         if pipeline.start is None:
             return pipeline
-        return p4.Pipeline(
+        return p4.ControlFlow(
             name, {name: p4.Conditional(name, condition, pipeline.start, None), **pipeline.nodes}
         )
 
@@ -34,7 +34,7 @@ def before_an_edit(program: p4.Program, random: Random) -> p4.Program:
         actions = [replace(a, body=a.body[: random.randint(0, len(a.body))]) for a in node.actions]
         return replace(node, actions=tuple(actions))
 
-    def earlier(pipeline: p4.Pipeline) -> p4.Pipeline:
+    def earlier(pipeline: p4.ControlFlow) -> p4.ControlFlow:
         return replace(pipeline, nodes={name: shortened(node) for name, node in pipeline.nodes.items()})
 
     program = replace(program, ingress=earlier(program.ingress), egress=earlier(program.egress))
@@ -49,7 +49,7 @@ def reordered(program: p4.Program, random: Random) -> p4.Program:
     return replace(program, ingress=ingress, egress=egress)
 
 
-def _reordered(pipeline: p4.Pipeline, program: p4.Program, random: Random) -> p4.Pipeline:
+def _reordered(pipeline: p4.ControlFlow, program: p4.Program, random: Random) -> p4.ControlFlow:
     """The graph keeps its shape, and tables trade places in it. A place has the name of its first table."""
     entrances = Counter(following for node in pipeline.nodes.values() for following in node.successors)
     neighbours = [
@@ -84,7 +84,7 @@ def _reordered(pipeline: p4.Pipeline, program: p4.Program, random: Random) -> p4
         else:
             node = replace(node_at[place], next=name_at(original.next))
         nodes[node.name] = node
-    return p4.Pipeline(name_at(pipeline.start), nodes)
+    return p4.ControlFlow(name_at(pipeline.start), nodes)
 
 
 def _can_move(node: p4.Node) -> bool:

@@ -27,7 +27,7 @@ def frame(*, kind: int = 0, a: int = 0, b: int = 0, s: int = 0, rest: bytes = b"
     return bytes([kind, a, b, s % 256, 0]) + bytes(10) + rest
 
 
-def out_of(outcome: p4.Outcome) -> int:
+def out_of(outcome: p4.PacketOutcome) -> int:
     return int.from_bytes(outcome.frame[5:13])
 
 
@@ -36,8 +36,8 @@ def step(name: str, *body: p4.Statement, then: str | None = None) -> p4.Table:
     return p4.Table(name, (), (p4.Action(name, (), body),), p4.Call(name), then)
 
 
-def pipeline(*nodes: p4.Node) -> p4.Pipeline:
-    return p4.Pipeline(nodes[0].name if nodes else None, {node.name: node for node in nodes})
+def pipeline(*nodes: p4.Node) -> p4.ControlFlow:
+    return p4.ControlFlow(nodes[0].name if nodes else None, {node.name: node for node in nodes})
 
 
 def program(ingress: Iterable[p4.Node] = (), egress: Iterable[p4.Node] = ()) -> p4.Program:

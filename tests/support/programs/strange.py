@@ -183,7 +183,7 @@ class _Draw:
         self._leaves = []
         return random.choice(steps)
 
-    def _pipeline(self, prefix: str, count: int, ending: dict[str, p4.Node]) -> p4.Pipeline:
+    def _pipeline(self, prefix: str, count: int, ending: dict[str, p4.Node]) -> p4.ControlFlow:
         names = [*(f"{prefix}{i}" for i in range(count)), *(ending or [None])]
         nodes: dict[str, p4.Node] = {}
         for number, name in enumerate(names[:-1]):
@@ -192,7 +192,7 @@ class _Draw:
                 nodes[name] = p4.Conditional(name, self._expression(), onward[0], onward[-1])
             else:
                 nodes[name] = self._table(name, onward)
-        return p4.Pipeline(names[0], nodes | ending)
+        return p4.ControlFlow(names[0], nodes | ending)
 
     def _table(self, name: str, onward: list[str | None]) -> p4.Table:
         random = self._random
@@ -248,7 +248,7 @@ class _SparseDraw(_Draw):
             deparser = random.sample(deparser, len(deparser) - random.randint(0, 1))
         return replace(
             program,
-            egress=p4.Pipeline(program.egress.start, {**program.egress.nodes, "show": last}),
+            egress=p4.ControlFlow(program.egress.start, {**program.egress.nodes, "show": last}),
             checksums=tuple(self._checksum() for _ in range(random.randint(0, 3))),
             deparser=tuple(deparser),
         )
@@ -278,12 +278,12 @@ def strange_tenant_program(seed: int, *, sparse: bool = False) -> p4.Program:
     """A program that a tenant could send: it loads, and has no header that passes for carried values."""
     program = _SparseDraw(Random(seed)).program() if sparse else strange_program(seed)
 
-    def loadable(pipeline: p4.Pipeline) -> p4.Pipeline:
+    def loadable(pipeline: p4.ControlFlow) -> p4.ControlFlow:
         nodes = dict(pipeline.nodes)
         for table in (node for node in pipeline.nodes.values() if isinstance(node, p4.Table)):
             others = (replace(key, kind="ternary") if key.kind == "lpm" else key for key in table.keys[1:])
             nodes[table.name] = replace(table, keys=(*table.keys[:1], *others))
-        return p4.Pipeline(pipeline.start, nodes)
+        return p4.ControlFlow(pipeline.start, nodes)
 
     program = replace(program, ingress=loadable(program.ingress), egress=loadable(program.egress))
     return p4.load_program(p4.dump_program(program).replace(CARRIED_HEADER_PREFIX.encode(), b"twin"))

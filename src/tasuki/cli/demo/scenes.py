@@ -12,7 +12,7 @@ from rich.text import Text
 
 from tasuki import api
 from tasuki.cluster.exercise import Account
-from tasuki.emulator.traffic import Tally
+from tasuki.emulator.traffic import TrafficTally
 from tasuki.fabric import Fabric
 
 
@@ -76,7 +76,7 @@ def fate(destination: str, trace: api.Trace) -> Text:
     return Text(f"  A packet for {destination} would {outcome}.")
 
 
-def running_count(total: Tally) -> Text:
+def running_count(total: TrafficTally) -> Text:
     return Text(f"sent {total.sent:,}   delivered {total.right:,}   mixed or mangled {total.wrong:,}")
 
 

@@ -15,7 +15,7 @@ from tasuki.cli.demo.stock import for_a_lab
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
 from tasuki.cluster.stock_lab import running_lab
-from tasuki.emulator.traffic import Traffic, Version
+from tasuki.emulator.traffic import Traffic, TrafficVersion
 from tasuki.errors import TasukiError
 from tasuki.fabric import load_fabric
 from tasuki.wire.p4runtime.connect import Credentials
@@ -85,7 +85,7 @@ class _Tour:
         self._console.print("  Each that comes back is compared with what the unsplit program makes of it.")
         self.watch(traffic, self._pause_s)
 
-    def edit(self, traffic: Traffic, version: Version) -> None:
+    def edit(self, traffic: Traffic, version: TrafficVersion) -> None:
         self._console.print(scenes.heading(f"Editing {version.name}, as in edits/{version.path.name}"))
         before = self._reprogrammings()
         outcome = self._narrate(traffic, lambda: self._exercise.edit(traffic, version))

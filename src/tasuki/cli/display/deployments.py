@@ -22,7 +22,7 @@ from tasuki.cli.display.words import (
     state,
     table,
 )
-from tasuki.client.changes import Change, drift_in_words
+from tasuki.client.changes import DiffLine, drift_in_words
 
 _SOURCE_LINES_IN_A_PLAN = 40
 _MEANINGS = {
@@ -231,7 +231,7 @@ def refusal(name: str, found: Sequence[api.Reason]) -> Lines:
     yield from reasons(found)
 
 
-def differences(found: Sequence[Change], *, most_lines: int | None = None) -> Lines:
+def differences(found: Sequence[DiffLine], *, most_lines: int | None = None) -> Lines:
     """`most_lines` is for each source file."""
     colours = {"+": "green", "-": "red", "~": "yellow"}
     for change in found:
@@ -245,7 +245,7 @@ def differences(found: Sequence[Change], *, most_lines: int | None = None) -> Li
         yield indented(plain("no change to its program, entries or ports", "dim"))
 
 
-def plan(shown: api.Plan, changes: Sequence[Change], *, is_unchanged: bool = False) -> Lines:
+def plan(shown: api.Plan, changes: Sequence[DiffLine], *, is_unchanged: bool = False) -> Lines:
     if shown.after is None:
         yield plain(f"{shown.name} would be refused.", "bold red")
         yield from reasons(shown.reasons)

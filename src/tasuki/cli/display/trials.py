@@ -10,12 +10,12 @@ from tasuki.cli.display.programs import headers
 from tasuki.cli.display.words import Lines, counted, few, indented, plain, reasons
 
 if TYPE_CHECKING:
-    from tasuki.client.testing import Report
+    from tasuki.client.testing import PacketTestReport
 
 _MOST_GROWN_VALUES = 8
 
 
-def tested_files(reports: Sequence["Report"]) -> Lines:
+def tested_files(reports: Sequence["PacketTestReport"]) -> Lines:
     for report in reports:
         tests = counted(report.passed + report.failed, "test")
         if report.failed:

@@ -19,7 +19,7 @@ OfDeployment = Annotated[str | None, typer.Argument(help="Only this deployment's
 Limit = Annotated[int, typer.Option(min=1, max=4096, help="Only the latest so many.")]
 
 
-class Severity(StrEnum):
+class SeverityOption(StrEnum):
     INFO = "info"
     WARNING = "warning"
     ERROR = "error"
@@ -52,7 +52,9 @@ def events(
         float | None, typer.Option("--until", parser=_time_s, metavar="WHEN", help="Only those before this.")
     ] = None,
     kinds: Annotated[list[str] | None, typer.Option("--kind", help="Only this kind. Repeat it.")] = None,
-    severity: Annotated[Severity, typer.Option(help="Only those at least this severe.")] = Severity.INFO,
+    severity: Annotated[
+        SeverityOption, typer.Option(help="Only those at least this severe.")
+    ] = SeverityOption.INFO,
     unfolded: Annotated[bool, typer.Option("--unfolded", help="Give each repeat a line.")] = False,
     limit: Limit = 200,
 ) -> None:

@@ -17,7 +17,7 @@ _LONGEST_LIFETIME_S = 1e10
 TokenName = Annotated[str, typer.Argument(help="NAME, or for the operator TENANT/NAME.")]
 
 
-class Role(StrEnum):
+class TokenRole(StrEnum):
     WRITE = "write"
     READ = "read"
     METRICS = "metrics"
@@ -35,8 +35,8 @@ def add(
     session: "Session",
     name: TokenName,
     role: Annotated[
-        Role, typer.Option(help="All that you may do, only reads and plans, or only metrics.")
-    ] = (Role.WRITE),
+        TokenRole, typer.Option(help="All that you may do, only reads and plans, or only metrics.")
+    ] = (TokenRole.WRITE),
     lifetime_s: Annotated[
         float | None,
         typer.Option("--expires", parser=_lifetime_s, metavar="AFTER", help="Such as 12h or 90d."),

@@ -1,5 +1,5 @@
 """Runs etcd members, and keeps a member with an empty or old disk from losing an acknowledged write."""
 
-from tasuki.cluster.etcd.member import Member, find_etcd
+from tasuki.cluster.etcd.member import EtcdMember, find_etcd
 
-__all__ = ["Member", "find_etcd"]
+__all__ = ["EtcdMember", "find_etcd"]

@@ -41,7 +41,7 @@ class Roster:
 
 
 @dataclass(frozen=True, slots=True)
-class Standing:
+class MemberStanding:
     """What a member's supervisor says of it.
 
     `is_failing` says that it keeps crashing. If its files are damaged as well, `committed_before_damage` is
@@ -59,11 +59,11 @@ class Standing:
         return self.position.term >= _FIRST_ELECTED_TERM
 
 
-VACANT = Standing(LogPosition(index=-1), in_doubt=True)
+VACANT = MemberStanding(LogPosition(index=-1), in_doubt=True)
 """Stands for a member between two seats. It cannot run, so it ranks below an empty disk."""
 
 
-def may_vote(name: str, standings: Mapping[str, Standing]) -> bool:
+def may_vote(name: str, standings: Mapping[str, MemberStanding]) -> bool:
     """Given the standings of all three."""
     if not any(standing.has_had_a_leader for standing in standings.values()):
         return True
@@ -77,7 +77,7 @@ def may_vote(name: str, standings: Mapping[str, Standing]) -> bool:
     return name == second and standings[shortest].in_doubt
 
 
-def _passed_over(standings: Mapping[str, Standing]) -> str | None:
+def _passed_over(standings: Mapping[str, MemberStanding]) -> str | None:
     """Return the member, if any, without which the other two may vote (rules 4 and 5)."""
     failing = [name for name, standing in standings.items() if standing.is_failing]
     if len(failing) != 1:

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 import structlog
 
-from tasuki.cluster.etcd.admission import VACANT, Roster, Standing, may_vote
+from tasuki.cluster.etcd.admission import VACANT, MemberStanding, Roster, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, until_found_damaged
 from tasuki.cluster.etcd.damage import committed_before_damage, database_file, restore_length
 from tasuki.cluster.etcd.reseating import listed_members, remove_seat, take_seat
@@ -67,7 +67,7 @@ def find_etcd() -> str | None:
     return shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
 
 
-class Member:
+class EtcdMember:
     """With a `former_seat`, it is what a member has left behind on this machine (see `former_seats`)."""
 
     def __init__(
@@ -258,7 +258,7 @@ class Member:
                 log.warning("a store member waits to hear from both others", name=self._name, why=why)
             await asyncio.sleep(_RETRY_PAUSE_S)
 
-    async def _hear_all(self) -> dict[str, Standing]:
+    async def _hear_all(self) -> dict[str, MemberStanding]:
         """Return each member's standing. This member's is `VACANT` unless its seat's log is on this disk."""
         standings = dict.fromkeys([self._name, *self._others], VACANT)
         for seat, standing in (await hear_witnesses(self.blueprint, self._tls)).items():
@@ -386,15 +386,15 @@ class Member:
                 return True
         return False
 
-    async def _standing(self) -> Standing:
+    async def _standing(self) -> MemberStanding:
         await self._note_roster()
         files, roster = self._files(), self._roster()
         committed = await self._examine(files) if self._is_failing() else None
         # In this order, a member that is still in doubt cannot have moved since its position was read.
         position = await asyncio.to_thread(log_position, self._disk)
         if not self._is_failing() or self._files() != files:
-            return Standing(position, self._in_doubt(), roster=roster)
-        return Standing(
+            return MemberStanding(position, self._in_doubt(), roster=roster)
+        return MemberStanding(
             position, self._in_doubt(), is_failing=True, committed_before_damage=committed, roster=roster
         )
 

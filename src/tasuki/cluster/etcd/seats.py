@@ -16,7 +16,7 @@ from contextlib import closing
 import httpx
 import msgspec
 
-from tasuki.cluster.etcd.admission import Roster, Standing
+from tasuki.cluster.etcd.admission import MemberStanding, Roster
 from tasuki.cluster.layout.blueprint import Blueprint, Seat
 from tasuki.cluster.state import Role
 from tasuki.errors import UnavailableError
@@ -27,7 +27,7 @@ _WITNESS_TIMEOUT_S = 5.0
 _PEER_TIMEOUT_S = 0.5
 
 
-async def ask_witness(seat: Seat, tls: Tls | None) -> Standing:
+async def ask_witness(seat: Seat, tls: Tls | None) -> MemberStanding:
     address = seat.address("witness")
     try:
         async with asyncio.timeout(_WITNESS_TIMEOUT_S):
@@ -35,12 +35,12 @@ async def ask_witness(seat: Seat, tls: Tls | None) -> Standing:
                 address.host, address.port, ssl=client_context(tls)
             )
             with closing(writer):
-                return msgspec.json.decode(await reader.readline(), type=Standing)
+                return msgspec.json.decode(await reader.readline(), type=MemberStanding)
     except (OSError, msgspec.DecodeError) as error:
         raise UnavailableError(f"Machine {seat.machine} does not answer for {seat.name}.") from error
 
 
-async def hear_witnesses(blueprint: Blueprint, tls: Tls | None) -> dict[Seat, Standing]:
+async def hear_witnesses(blueprint: Blueprint, tls: Tls | None) -> dict[Seat, MemberStanding]:
     """Return the standing of each seat that may vote. Raises `UnavailableError` unless all have answered."""
     heard = {seat: await ask_witness(seat, tls) for seat in map(blueprint.seat, blueprint.names(Role.STORE))}
     for seat in reversed(blueprint.former_seats):
@@ -53,7 +53,7 @@ async def hear_witnesses(blueprint: Blueprint, tls: Tls | None) -> dict[Seat, St
     return {seat: standing for seat, standing in heard.items() if may_be_taken(seat, blueprint, rosters)}
 
 
-def _rosters(heard: Mapping[Seat, Standing]) -> list[Roster]:
+def _rosters(heard: Mapping[Seat, MemberStanding]) -> list[Roster]:
     return [standing.roster for standing in heard.values() if standing.roster]
 
 

@@ -30,7 +30,7 @@ PORTS_OF = {
 
 
 @dataclass(frozen=True, slots=True)
-class Machine:
+class MachineSpec:
     """`host` is an IP address. The certificate and key are PEM, and empty without TLS."""
 
     host: str
@@ -72,7 +72,7 @@ class Secrets:
     operator_token: str
     secret: bytes
     authority: str
-    machines: Mapping[str, Machine]
+    machines: Mapping[str, MachineSpec]
     store_authority: str = ""
 
     @property
@@ -90,7 +90,7 @@ class Blueprint:
     the `store_authority`. Other secrets are `also_accepted` only during a `rotation`.
     """
 
-    machines: Mapping[str, Machine]
+    machines: Mapping[str, MachineSpec]
     store: str
     operator_token: str
     secret: bytes
@@ -280,7 +280,7 @@ class Blueprint:
         return DefaultSenders(machines, tuple(each for each in others if each not in machines))
 
 
-def install_certificate(state: StateFolder, authority: str, machine: Machine) -> None:
+def install_certificate(state: StateFolder, authority: str, machine: MachineSpec) -> None:
     """Writes the PEM files that this machine's processes read."""
     tls = _tls_files(state)
     state.tls_folder.mkdir(exist_ok=True)

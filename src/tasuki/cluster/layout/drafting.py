@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Machine, Process
+from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, MachineSpec, Process
 from tasuki.cluster.state import Role
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, dump_fabric
@@ -28,7 +28,7 @@ def new_operator_token() -> str:
 
 
 def blank(
-    machines: Mapping[str, Machine],
+    machines: Mapping[str, MachineSpec],
     store: str,
     *,
     authority: str = "",

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tasuki.cluster.layout import drafting, rotation
-from tasuki.cluster.layout.blueprint import Blueprint, Machine
+from tasuki.cluster.layout.blueprint import Blueprint, MachineSpec
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric
 from tasuki.wire.directory import LOOPBACK_ONLY
@@ -83,7 +83,7 @@ class Authority:
             .add_extension(signs_certificates, critical=True)
         )
 
-    def certify(self, name: str, host: str) -> Machine:
+    def certify(self, name: str, host: str) -> MachineSpec:
         """One certificate serves all of a machine's processes, as servers and as clients."""
         try:
             address = socket.gethostbyname(host)
@@ -94,13 +94,13 @@ class Authority:
             known_as.append(x509.DNSName(host))
         return self._certified(name, address, known_as)
 
-    def certify_again(self, name: str, machine: Machine) -> Machine:
+    def certify_again(self, name: str, machine: MachineSpec) -> MachineSpec:
         """Give a machine a new key and certificate, for the names that it had."""
         earlier = x509.load_pem_x509_certificate(machine.certificate.encode())
         known_as = earlier.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         return self._certified(name, machine.host, list(known_as))
 
-    def _certified(self, name: str, address: str, known_as: list[x509.GeneralName]) -> Machine:
+    def _certified(self, name: str, address: str, known_as: list[x509.GeneralName]) -> MachineSpec:
         key = ec.generate_private_key(ec.SECP256R1())
         uses = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
@@ -113,7 +113,7 @@ class Authority:
         key_pem = key.private_bytes(
             serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         )
-        return Machine(address, certificate, key_pem.decode())
+        return MachineSpec(address, certificate, key_pem.decode())
 
     def _builder(self, subject: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
         now = datetime.datetime.now(datetime.UTC)

@@ -60,7 +60,7 @@ class Life(msgspec.Struct, frozen=True):
     layout: str = "1"
 
 
-class Inheritance(msgspec.Struct, frozen=True):
+class InheritedProcesses(msgspec.Struct, frozen=True):
     """`stopped` has the processes that are to stay down, each with its last pid.
 
     `lock` is the open descriptor that holds the state folder.

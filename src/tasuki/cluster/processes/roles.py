@@ -34,13 +34,13 @@ class NodeRunner:
         if written_at_ns == self._read_at_ns:
             return
         from tasuki.emulator import run_endpoint, run_switch
-        from tasuki.emulator.loader import Limits, LoaderService, workers_that_fit
+        from tasuki.emulator.loader import LoaderLimits, LoaderService, workers_that_fit
 
         blueprint = Blueprint.read(self._state.blueprint_file)
         fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
         _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
         nodes_by_machine = Counter(node.machine for node in directory.nodes.values())
-        limits = Limits(most_workers=workers_that_fit(max(nodes_by_machine.values(), default=0)))
+        limits = LoaderLimits(most_workers=workers_that_fit(max(nodes_by_machine.values(), default=0)))
         service = self.loader_service = self.loader_service or LoaderService(limits)
         switch: Callable[..., None] = run_switch
         if fabric.is_stock:

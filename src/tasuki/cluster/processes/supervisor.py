@@ -18,7 +18,7 @@ import structlog
 from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint
 from tasuki.cluster.layout.ports import keep_from_other_users
 from tasuki.cluster.processes.children import Child, Children
-from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Inheritance, Life, Spawn
+from tasuki.cluster.processes.messages import RELEASE_SIGNAL, InheritedProcesses, Life, Spawn
 from tasuki.cluster.processes.roles import control_command
 from tasuki.cluster.state import ClusterInfo, ProcessInfo, Role, StateFolder
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
@@ -37,7 +37,7 @@ from tasuki.wire.process_probe import (
 )
 
 if TYPE_CHECKING:
-    from tasuki.cluster.etcd import Member
+    from tasuki.cluster.etcd import EtcdMember
 
 _FIRST_RESTART_DELAY_S = 0.05
 _LONGEST_RESTART_DELAY_S = 5.0
@@ -64,7 +64,7 @@ class Supervisor:
         state: StateFolder,
         *,
         fork_servers: Sequence[Children],
-        members: Mapping[str, "Member"],
+        members: Mapping[str, "EtcdMember"],
         tasks: asyncio.TaskGroup,
         restart: bool,
     ) -> None:
@@ -213,7 +213,7 @@ class Supervisor:
         address = self.blueprint.address(name, PORTS_OF[self._share[name].role][0])
         return await asyncio.to_thread(is_listening, child.pid, address.host, address.port)
 
-    async def bequeath(self) -> Inheritance:
+    async def bequeath(self) -> InheritedProcesses:
         """Describe all that runs, at a moment when nothing is starting or stopping. Do not wait after it."""
         while any(turn.locked() for turn in self._turns.values()):  # noqa: ASYNC110
             await asyncio.sleep(_FIRST_RESTART_DELAY_S)
@@ -222,9 +222,9 @@ class Supervisor:
             if not child.running and (name in self._stopped or not self._restart):
                 stopped[name] = child.pid
         pipes = filter(None, (server.bequeath() for server in self._fork_servers))
-        return Inheritance(self._machine, tuple(pipes), self._lives, stopped)
+        return InheritedProcesses(self._machine, tuple(pipes), self._lives, stopped)
 
-    def inherit(self, inheritance: Inheritance) -> None:
+    def inherit(self, inheritance: InheritedProcesses) -> None:
         """Look after the processes that an earlier version of this supervisor has left running."""
         self._lives.update(inheritance.lives)
         for name in self._share:

@@ -11,7 +11,7 @@ import msgspec
 from tasuki import stock
 from tasuki.control.compiling.inheritance import Arrays, inherit_arrays, refuse_data_loss, registers_as_cut
 from tasuki.control.compiling.presets import encode_given
-from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.entries.banks import fit_together, without_packed_rows
@@ -51,8 +51,8 @@ from tasuki.rollout import Build, Compiled, CompileJob, Draft
 from tasuki.shards import ArrayShards, Sharding, program_for_banks
 from tasuki.side_by_side import one_by_one, side_by_side
 from tasuki.split import (
-    Segment,
     Split,
+    SplitSegment,
     segment_entries,
     sharding_for,
     split,
@@ -60,8 +60,8 @@ from tasuki.split import (
     tables_left_out,
     with_omissions,
 )
-from tasuki.trial import Sandbox
-from tasuki.writes import Kept
+from tasuki.trial import VersionSandbox
+from tasuki.writes import KeptEntries
 
 _WORTH_FORKS_SEGMENTS, _WORTH_A_FORK_BYTES = 4, 400_000
 """An edit writes and tries its new segments side by side if they are this many, and the old ones this long.
@@ -77,7 +77,7 @@ class Target(Protocol):
 
     def load_bank(self, entries: Entries) -> object: ...
 
-    def sandbox(self, bank: Any, registers: Mapping[str, RegisterCopy]) -> Sandbox: ...
+    def sandbox(self, bank: Any, registers: Mapping[str, RegisterCopy]) -> VersionSandbox: ...
 
 
 MeterRates = Mapping[str, Mapping[bytes, bytes]]
@@ -96,12 +96,12 @@ def blobs_needed(job: CompileJob) -> set[str]:
     return digests
 
 
-def same_entries(build: Build, catalog: bytes) -> Kept:
+def same_entries(build: Build, catalog: bytes) -> KeptEntries:
     """Return the entries of a version that is only being split again.
 
     It keeps the clones that it has, since a session may be written at any time.
     """
-    return Kept(
+    return KeptEntries(
         build.lineage, catalog, frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
     )
 
@@ -112,10 +112,10 @@ def decode_split(blob: bytes) -> Split:
 
 def compile_version(
     job: CompileJob,
-    request: Request,
+    request: ParsedRequest,
     blobs: Mapping[str, bytes],
     target_compiler: TargetCompiler,
-    kept: Kept | None = None,
+    kept: KeptEntries | None = None,
     written_rows: Mapping[str, int] | None = None,
     meter_rates: MeterRates | None = None,
     ended_rows: tuple[Reason, ...] = (),
@@ -135,7 +135,7 @@ def compile_version(
         previous = previous.as_a_hint()
     targets = _Targets(job, target_compiler)
     refusal_on_stock = partial(stock.refusal_of, request.name, request.service)
-    loader = _Loader(request, kept, meter_rates, rows_can_wait=on_draft is not None)
+    loader = _VersionLoader(request, kept, meter_rates, rows_can_wait=on_draft is not None)
 
     def split_program(program: Program) -> Split | Refusal:
         def send_draft(written: Split) -> None:
@@ -226,7 +226,7 @@ def compile_version(
 
 def _arrays(
     job: CompileJob,
-    request: Request,
+    request: ParsedRequest,
     blobs: Mapping[str, bytes],
     program: Program,
     result: Split,
@@ -239,7 +239,7 @@ def _arrays(
     return inherit_arrays(job, blobs, program, result.sharding, shapes, presets, signs, ended_rows)
 
 
-def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) -> Chain:
+def _chain(request: ParsedRequest, result: Split, ids: Sequence[str], arrays: Arrays) -> Chain:
     segments = tuple(
         ChainSegment(name, segment.needs, tuple(arrays.used[shape.name] for shape in segment.registers))
         for name, segment in zip(ids, result.segments, strict=True)
@@ -247,7 +247,7 @@ def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) 
     return Chain.with_segments(request.name, request.service, result, segments)
 
 
-def _has_few_rows(request: Request, kept: Kept | None) -> bool:
+def _has_few_rows(request: ParsedRequest, kept: KeptEntries | None) -> bool:
     """Say whether a request has few enough rows to be drafted.
 
     A draft holds room until its rows are compiled, and other tenants' refusals wait for that.
@@ -257,7 +257,7 @@ def _has_few_rows(request: Request, kept: Kept | None) -> bool:
     return sum(chunk.count for chunk in request.chunks or ()) <= _MOST_DRAFTED_ROWS
 
 
-def _draft(job: CompileJob, request: Request, written: Split, arrays: Arrays) -> Draft | None:
+def _draft(job: CompileJob, request: ParsedRequest, written: Split, arrays: Arrays) -> Draft | None:
     """Suppose that each unchanged segment has room for its new bank. Return None if no segment is new."""
     programs = tuple(_program_digest(segment.program) for segment in written.segments)
     if any(set(build.programs).issuperset(programs) for build in job.earlier):
@@ -267,7 +267,7 @@ def _draft(job: CompileJob, request: Request, written: Split, arrays: Arrays) ->
     return Draft(build, {name: each.program for name, each in zip(programs, written.segments, strict=True)})
 
 
-class _Loader:
+class _VersionLoader:
     """Loads a version for the splitter, which needs no rows but those of clone sessions.
 
     If the `rows_can_wait`, the `first_entries` may be only the registers' presets. `all_entries` then loads
@@ -278,7 +278,12 @@ class _Loader:
     all_entries: Callable[[], Entries]
 
     def __init__(
-        self, request: Request, kept: Kept | None, meter_rates: MeterRates | None, *, rows_can_wait: bool
+        self,
+        request: ParsedRequest,
+        kept: KeptEntries | None,
+        meter_rates: MeterRates | None,
+        *,
+        rows_can_wait: bool,
     ) -> None:
         self._request, self._rows_can_wait = request, rows_can_wait
         self._starting_entries = partial(_starting_entries, request, kept, meter_rates)
@@ -294,8 +299,8 @@ class _Loader:
 
 
 def load_version(
-    request: Request,
-    kept: Kept | None,
+    request: ParsedRequest,
+    kept: KeptEntries | None,
     meter_rates: MeterRates | None,
 ) -> tuple[Program, Entries]:
     """Return a new version's program, and the entries that it starts from."""
@@ -304,8 +309,8 @@ def load_version(
 
 
 def _starting_entries(
-    request: Request,
-    kept: Kept | None,
+    request: ParsedRequest,
+    kept: KeptEntries | None,
     meter_rates: MeterRates | None,
     program: Program,
     without: tuple[str, ...],
@@ -330,13 +335,13 @@ def catalog_of(name: str, body: bytes, row_texts: bytes = b"") -> bytes:
     return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
 
 
-def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
+def _schema(request: ParsedRequest, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
     schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
     schema = schema.with_added_params(request.added_params).with_owned_tables(request.owned_tables)
     return replace(schema, types=request.types())
 
 
-def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:
+def _load_entries(request: ParsedRequest, program: Program, left_out: tuple[str, ...] = ()) -> Entries:
     entries = request.load_entries(program)
     unused = unused_rows(request.entries, unused_tables({*program.tables(), *left_out}))
     return replace(entries, tables={**entries.tables, **unused})
@@ -403,13 +408,13 @@ class _Targets:
             if not build.is_outdated:
                 self._known_to_load.update(zip(build.programs, build.banks, strict=True))
 
-    def compile(self, segment: Segment, program: Program) -> tuple[Program, Target]:
+    def compile(self, segment: SplitSegment, program: Program) -> tuple[Program, Target]:
         return program, self._target_compiler(program)
 
-    def note(self, segment: Segment, compiled: tuple[Program, Target]) -> None:
+    def note(self, segment: SplitSegment, compiled: tuple[Program, Target]) -> None:
         self._compiled[segment.program] = compiled
 
-    def load_banks(self, segments: Sequence[Segment], banks: Sequence[bytes]) -> None:
+    def load_banks(self, segments: Sequence[SplitSegment], banks: Sequence[bytes]) -> None:
         """Load each segment's bank. The target compiler is no memo input, since a worker has only one."""
         for segment, bank in zip(segments, banks, strict=True):
             text = segment.program
@@ -421,7 +426,7 @@ class _Targets:
                     target.load_bank(load_entries(without_packed_rows(bank), program))
 
 
-def _trial_bytes(segment: Segment) -> int:
+def _trial_bytes(segment: SplitSegment) -> int:
     """Estimate a trial's memory. Registers are never touched, but count against a worker's limit."""
     registers_bytes = sum(each.size * (1 + 8 * words(each.width_bits)) for each in segment.registers)
     return MEMORY_FOR_A_BYTE_OF_CODE * len(segment.program) + registers_bytes // 8
@@ -431,7 +436,7 @@ def _program_digest(program: bytes) -> str:
     return recall("digest", program, (), partial(digest, program), size_bytes=len(program))
 
 
-def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], bool]) -> str:
+def _segment_id(job: CompileJob, segment: SplitSegment, fits_beside: Callable[[str], bool]) -> str:
     """Name a segment. An unchanged one keeps its name, and so its switches, if its two banks fit there."""
     content = _program_digest(segment.program)
     rivals = [
@@ -452,7 +457,7 @@ def _fits_beside(
     sharding: Sharding,
     blobs: Mapping[str, bytes],
     written_rows: Mapping[str, int],
-    segment: Segment,
+    segment: SplitSegment,
     bank: bytes,
     other_bank: str,
 ) -> bool:

@@ -18,12 +18,12 @@ from tasuki.digests import digest
 from tasuki.entries import Verb, items
 from tasuki.entries.large_files import TextChunk, chunks_in, with_in_place_of_chunks
 from tasuki.entries.packed import Chunk, as_rows
-from tasuki.entries.runs import JsonReader, Run
+from tasuki.entries.runs import JsonReader, UpdateRun
 from tasuki.errors import InputError
 from tasuki.inputs import plain_row
 from tasuki.json_text import parse_json
 from tasuki.memo import recall
-from tasuki.p4.faults import Place, decode, names_ending_in
+from tasuki.p4.faults import ErrorContext, decode, names_ending_in
 
 _MEMORY_FOR_A_ROW_BYTES = 1000
 _Hashes = NDArray[numpy.int64]
@@ -74,7 +74,7 @@ def load_chunked_entries(outline: bytes, chunks: Sequence[TextChunk], program: p
         table = p4.signature_of(program.tables()[name], program)
         if unusual := dict(items.item_of(row, 0) for row in entries.of(name).rows):
             parts.append(_Packed.of(list(unusual), list(unusual.values())))
-        with Place("entries"), Place("table", name):
+        with ErrorContext("entries"), ErrorContext("table", name):
             if suspects := _repeated_hashes(parts):
                 _refuse_repeated_match(table, suspects, chunks, tables, dict(others))
             if (count := sum(part.chunk.count for part in parts)) > table.max_size:
@@ -105,14 +105,14 @@ def _read(chunk: TextChunk, tables: Mapping[str, p4.TableSignature], first: int)
     columns: dict[str, tuple[list[bytes], list[bytes]]] = defaultdict(lambda: ([], []))
     others, place = [], 0
     for part in JsonReader(tables).read(chunk.text(), Verb.INSERT, with_orders=True):
-        if isinstance(part, Run):
+        if isinstance(part, UpdateRun):
             keys, values = columns[part.space.name]
             keys += part.keys
             values += part.bodies
             place += len(part.keys)
             continue
         for text in part:
-            with Place("entries"), Place("entry", first + place):
+            with ErrorContext("entries"), ErrorContext("entry", first + place):
                 others.append((place, _written_row(text)))
             place += 1
     return _Read({name: _Packed.of(*each) for name, each in columns.items()}, others)
@@ -145,13 +145,13 @@ def _refuse_repeated_match(
 
     for part in (part for chunk in chunks for part in reader.read(chunk.text(), Verb.INSERT)):
         keys: Sequence[bytes | None]
-        if isinstance(part, Run):
+        if isinstance(part, UpdateRun):
             keys = part.keys if part.space.name == table.name else [None] * len(part.keys)
         else:
             keys = [key_of(others[number + place]) for place in range(len(part))]
         for place, key in enumerate(keys, number):
             if key in seen:
-                with Place("entry", place):
+                with ErrorContext("entry", place):
                     raise InputError("an earlier entry has the same match")
             if key and hash(key) in suspects:
                 seen.add(key)

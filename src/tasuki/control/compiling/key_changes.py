@@ -13,7 +13,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.control.compiling.orphans import meaning_lost
-from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.entries import Schema, items
 from tasuki.entries.edits import Merged, Successors
 from tasuki.entries.following import Follower
@@ -30,7 +30,7 @@ from tasuki.p4.rekeying import (
     followed_by,
     remembered_keys,
 )
-from tasuki.p4.source_rows import Renumbering
+from tasuki.p4.source_rows import PriorityMap
 from tasuki.p4.types.description import Types
 
 _MOST_RENUMBERED_ROWS = 1 << 18
@@ -127,7 +127,7 @@ def _arrays_of(table: p4.TableSignature, schema: Schema) -> list[str]:
 
 
 def _document_with(
-    changes: KeyChanges, removed_counters: Mapping[str, str], request: Request, body: bytes
+    changes: KeyChanges, removed_counters: Mapping[str, str], request: ParsedRequest, body: bytes
 ) -> bytes | None:
     derived: dict[str, object] = {}
     if changes != request.key_changes:
@@ -139,7 +139,7 @@ def _document_with(
     return msgspec.json.encode({**msgspec.json.decode(body, type=dict[str, msgspec.Raw]), **derived})
 
 
-def _programs_to_compare(old: Request, new: Request) -> list[p4.Program]:
+def _programs_to_compare(old: ParsedRequest, new: ParsedRequest) -> list[p4.Program]:
     """Load both programs, or neither if no row's state can be at stake."""
     is_edited = (old.program, old.p4info) != (new.program, new.p4info)
     is_at_stake = is_edited and (old.has_row_state or new.has_direct_arrays)
@@ -192,7 +192,7 @@ def _renumbered(
     table: p4.Table, old: p4.TableSignature, new: p4.TableSignature
 ) -> list[tuple[RowKey, RowKey]]:
     """List the old and the new key of each of a table's source rows that gets another priority."""
-    renumbering, by_new_key = Renumbering(old, new), {}
+    renumbering, by_new_key = PriorityMap(old, new), {}
     for entry in (table.const_entries or table.initial_entries) if renumbering.is_needed else ():
         with suppress(CannotFollowError):
             row = entry.match, entry.priority

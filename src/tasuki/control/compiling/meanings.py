@@ -11,8 +11,8 @@ import msgspec
 
 from tasuki.control.compiling.orphans import meaning_lost
 from tasuki.control.compiling.pipeline_configs import load_config
-from tasuki.control.compiling.request import Request, read_request
-from tasuki.control.compiling.value_sets import Declared, follow_value_sets, lost_value_sets
+from tasuki.control.compiling.request import ParsedRequest, read_request
+from tasuki.control.compiling.value_sets import DeclaredValueSets, follow_value_sets, lost_value_sets
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
@@ -48,7 +48,7 @@ def lost_meanings(name: str, serving: bytes, latest: bytes, body: bytes) -> Lost
         return LostMeanings()
 
 
-def _compared(served: Request, last: Request, new: Request) -> LostMeanings:
+def _compared(served: ParsedRequest, last: ParsedRequest, new: ParsedRequest) -> LostMeanings:
     reasons = dict(_lost_cells(served, new, {}))
     if last is not served:
         reasons = dict(_lost_cells(last, new, _disputed(served, last), only_members=True)) | reasons
@@ -67,7 +67,7 @@ def _compared(served: Request, last: Request, new: Request) -> LostMeanings:
 
 
 def _lost_cells(
-    old: Request, new: Request, unwritable: Mapping[str, set[int]], *, only_members: bool = False
+    old: ParsedRequest, new: ParsedRequest, unwritable: Mapping[str, set[int]], *, only_members: bool = False
 ) -> Iterator[tuple[str, Reason]]:
     for register, recoding in _recodings(old, new):
         numbers = sorted(recoding.changed_members.keys() - unwritable.get(register, set()))
@@ -83,7 +83,7 @@ def _lost_cells(
             yield register, meaning_lost("The cells of register", register, why)
 
 
-def _disputed(one: Request, other: Request) -> dict[str, set[int]]:
+def _disputed(one: ParsedRequest, other: ParsedRequest) -> dict[str, set[int]]:
     found: dict[str, set[int]] = {}
     for register, recoding in (*_recodings(one, other), *_recodings(other, one, keeps_unknown_members=True)):
         if recoding.changed_members:
@@ -92,7 +92,7 @@ def _disputed(one: Request, other: Request) -> dict[str, set[int]]:
 
 
 def _recodings(
-    old: Request, new: Request, *, keeps_unknown_members: bool = False
+    old: ParsedRequest, new: ParsedRequest, *, keeps_unknown_members: bool = False
 ) -> Iterator[tuple[str, Recoding]]:
     if _are_alike(old, new) or not (old.register_bits and new.register_bits):
         return
@@ -106,7 +106,7 @@ def _recodings(
                 yield name, recoding
 
 
-def _moved_counters(old: Request, new: Request) -> Iterator[tuple[str, str, str]]:
+def _moved_counters(old: ParsedRequest, new: ParsedRequest) -> Iterator[tuple[str, str, str]]:
     if not _are_alike(old, new) and old.has_row_state and new.has_direct_arrays:
         yield from counters_of_other_tables(old.types(), new.types())
         for counter, table in sorted(old.removed_counters.items()):
@@ -114,7 +114,7 @@ def _moved_counters(old: Request, new: Request) -> Iterator[tuple[str, str, str]
                 yield counter, table, new_table
 
 
-def _moved_indexes(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:
+def _moved_indexes(old: ParsedRequest, new: ParsedRequest) -> Iterator[tuple[str, Reason]]:
     before, after = old.types(), new.types()
     for holder in sorted(
         each for each in before.values.keys() & after.values.keys() if each.startswith(INDEX_PREFIX)
@@ -128,11 +128,11 @@ def _moved_indexes(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:
             yield array, meaning_lost("The cells of", array, why)
 
 
-def _stale_value_sets(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:
+def _stale_value_sets(old: ParsedRequest, new: ParsedRequest) -> Iterator[tuple[str, Reason]]:
     """Find the sets that a document gives as the last one did, although their numbers must change."""
     before, after = (read_settings(each.entries).value_sets for each in (old, new))
     if unchanged := {name: members for name, members in before.items() if after.get(name) == members}:
-        declared = [Declared(each.program, each.p4info) for each in (old, new)]
+        declared = [DeclaredValueSets(each.program, each.p4info) for each in (old, new)]
         followed, lost = follow_value_sets(unchanged, *declared), lost_value_sets(unchanged, *declared)
         for name, members in unchanged.items():
             if sorted(map(repr, followed.get(name, ()))) != sorted(map(repr, members)):
@@ -143,7 +143,7 @@ def _stale_value_sets(old: Request, new: Request) -> Iterator[tuple[str, Reason]
                 )
 
 
-def _are_alike(old: Request, new: Request) -> bool:
+def _are_alike(old: ParsedRequest, new: ParsedRequest) -> bool:
     return (old.program, old.p4info) == (new.program, new.p4info)
 
 

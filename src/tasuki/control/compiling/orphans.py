@@ -5,9 +5,9 @@ or because they would mean something else.
 from collections import Counter
 
 from tasuki import p4
-from tasuki.entries import Kind, Schema
+from tasuki.entries import ItemKind, Schema
 from tasuki.entries.edits import Merged, SetAside
-from tasuki.entries.items import Step
+from tasuki.entries.items import WorkSlice
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Steps, is_a_meter, rates_table, spaces_of
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
@@ -45,13 +45,16 @@ def strands_any(merged: Merged) -> bool:
 def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[Counter[tuple[str, str]]]:
     """Count the rows by the kind and the name of their owner."""
     origin = set_aside.schema
-    remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), Step(ITEMS_IN_A_STEP)
+    remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), WorkSlice(ITEMS_IN_A_STEP)
     for space, writes in set_aside.writes.items():
         is_gone, rates = space not in remaining, rates_table(origin, space)
         if is_gone and is_a_meter(space):
             owner = "Meter", space.name.removeprefix(p4.RATES_PREFIX)
         elif is_gone and not p4.is_added(space.name):
-            owner = "Table" if space.kind in (Kind.ROW, Kind.DEFAULT) else "Action profile", space.name
+            owner = (
+                "Table" if space.kind in (ItemKind.ROW, ItemKind.DEFAULT) else "Action profile",
+                space.name,
+            )
         elif rates and not rates_table(schema, space):
             owner = "Meter", rates.name.removeprefix(p4.RATES_PREFIX)
         else:

@@ -17,7 +17,7 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 
 from tasuki.control.compiling.request import read_request
-from tasuki.control.compiling.value_sets import Declared, follow_value_sets, lost_value_sets
+from tasuki.control.compiling.value_sets import DeclaredValueSets, follow_value_sets, lost_value_sets
 from tasuki.entries import Schema
 from tasuki.entries.edits import Mode
 from tasuki.errors import InputError, UnsupportedError
@@ -27,7 +27,7 @@ from tasuki.p4.bmv2.annotations import with_entries_as_in
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.digests import digest_table
 from tasuki.p4runtime.p4info import tables_with_writable_entries
-from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
+from tasuki.p4runtime.pipeline import PipelineInfo, load_pipeline
 
 _REPLACED_KEYS = (
     "program",
@@ -50,7 +50,7 @@ _BYTES_FOR_EACH_PICKLED = 8
 class Config:
     """What a version's document says to a controller, and about how much memory that takes."""
 
-    pipeline: Pipeline
+    pipeline: PipelineInfo
     cookie: int | None
     size_bytes: int
 
@@ -241,8 +241,8 @@ def _p4info_in(keys: Mapping[str, msgspec.Raw]) -> str | None:
     return text
 
 
-def _declared(keys: Mapping[str, msgspec.Raw]) -> Declared:
-    return Declared(bytes(keys["program"]), _p4info_in(keys))
+def _declared(keys: Mapping[str, msgspec.Raw]) -> DeclaredValueSets:
+    return DeclaredValueSets(bytes(keys["program"]), _p4info_in(keys))
 
 
 def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw, p4info: str | None) -> Settings:
@@ -253,7 +253,9 @@ def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw, p4info: 
     if settings.value_sets and (bytes(program), p4info) != (
         own := (bytes(keys["program"]), _p4info_in(keys))
     ):
-        followed = follow_value_sets(settings.value_sets, Declared(*own), Declared(bytes(program), p4info))
+        followed = follow_value_sets(
+            settings.value_sets, DeclaredValueSets(*own), DeclaredValueSets(bytes(program), p4info)
+        )
         settings = replace(settings, value_sets=followed)
     return settings if settings == Settings() else load_externs(bytes(program)).those_that_apply(settings)
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from tasuki.forwarding import Register
-from tasuki.forwarding.pages import Page, Shape, cast_number, converted_pages, presets_of
+from tasuki.forwarding.pages import DeclaredShape, Page, cast_number, converted_pages, presets_of
 from tasuki.p4 import Array, Program, presets_in_bank
 from tasuki.rollout.model.heritage import Heritage
 
@@ -44,7 +44,7 @@ def inherit_presets(
     shapes_before = {heritage.sharding.whole_name(each.name): each.shape for each in heritage.registers}
     for_switches = {}
     for name, cells in given.items():
-        shape = Shape(program.arrays[name].bits, program.arrays[name].size)
+        shape = DeclaredShape(program.arrays[name].bits, program.arrays[name].size)
         had, was_given = in_banks.get(name, {}), given_before.get(name, {})
         for_switches[name] = {index: value % (1 << shape.width_bits) for index, value in cells.items()}
         unchanged = (index for index in had.keys() & cells.keys() if cells[index] == was_given.get(index))

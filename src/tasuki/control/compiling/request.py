@@ -18,14 +18,14 @@ from tasuki import p4
 from tasuki.addresses import host_and_port
 from tasuki.control.compiling.file_rows import load_chunked_entries
 from tasuki.digests import digest
-from tasuki.entries.large_files import Stored, TextChunk, take_chunks_out, to_store, with_texts
+from tasuki.entries.large_files import StoredDocument, TextChunk, take_chunks_out, to_store, with_texts
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.json_text import as_utf8, whole_if_possible
 from tasuki.p4.bmv2.unnamed import KeptNames, with_kept_names
-from tasuki.p4.faults import Place, Value, decode
+from tasuki.p4.faults import ErrorContext, Value, decode
 from tasuki.p4.limits import MAX_NAME_LENGTH
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.p4.types.description import Types
@@ -58,12 +58,12 @@ class _Several(msgspec.Struct, forbid_unknown_fields=True):
     deployments: Annotated[list[msgspec.Raw], msgspec.Meta(min_length=1, max_length=1000)]
 
 
-class _Named(msgspec.Struct):
+class _NamedRequest(msgspec.Struct):
     name: Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
 
 
 @dataclass(frozen=True, slots=True)
-class Request:
+class ParsedRequest:
     """`program`, `entries` and `tests` are still JSON. `digest` is that of the whole body.
 
     The program has been told by the P4Info which of its `entries` are not const, and has its `kept_names`.
@@ -116,10 +116,10 @@ class Request:
             return msgspec.msgpack.decode(self.encoded_types, type=Types)
         return types_of(self.program, self.p4info)
 
-    def with_row_texts(self, texts: bytes) -> "Request":
+    def with_row_texts(self, texts: bytes) -> "ParsedRequest":
         return replace(self, row_texts=dict.fromkeys(self.row_texts, texts))
 
-    def without_chunks(self) -> "Request":
+    def without_chunks(self) -> "ParsedRequest":
         return replace(self, chunks=(), row_texts={}) if self.chunks else self
 
     def load_entries(self, program: p4.Program) -> p4.Entries:
@@ -129,7 +129,7 @@ class Request:
         return p4.load_entries(self.entries, program)
 
 
-def read_request(name: str, body: bytes) -> Request:
+def read_request(name: str, body: bytes) -> ParsedRequest:
     """Takes a deployment's document apart. Whether the fabric has its endpoints is not checked here."""
     if not NAME.fullmatch(name):
         raise InputError(
@@ -160,25 +160,25 @@ def read_request(name: str, body: bytes) -> Request:
     keep_entries = rest.get("keep_entries")
     if not isinstance(keep_entries, bool | None):
         raise InputError("The deployment's `keep_entries` must be true or false.")
-    with Place("added_params"):
+    with ErrorContext("added_params"):
         added_params = decode(
             msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
         )
-    with Place("sources"):
+    with ErrorContext("sources"):
         decode(msgspec.json.encode(rest.get("sources") or {}), dict[str, str])
-    with Place("owned_tables"):
+    with ErrorContext("owned_tables"):
         owned_tables = decode(msgspec.json.encode(rest.get("owned_tables") or ()), tuple[str, ...])
-    with Place("key_changes"):
+    with ErrorContext("key_changes"):
         key_changes = decode(changes, dict[str, tuple[KeyChange, ...]])
     text, number = _read_config(p4info, cookie)
-    with Place("kept_names"):
+    with ErrorContext("kept_names"):
         kept_names = decode(msgspec.json.encode(rest.get("kept_names", {})), dict[str, str])
-    with Place("removed_counters"):
+    with ErrorContext("removed_counters"):
         removed_counters = decode(msgspec.json.encode(rest.get("removed_counters", {})), dict[str, str])
     program = with_kept_names(as_described(program, text), kept_names)
     has_direct_arrays, register_bits = _arrays_in(program)
     service = read_service(rest)
-    return Request(
+    return ParsedRequest(
         name,
         service,
         program,
@@ -212,8 +212,8 @@ def _arrays_in(program: bytes) -> tuple[bool, dict[str, int]]:
 
 
 def read_sent_request(
-    name: str, sent: bytes | Path, earlier: Stored | None = None
-) -> tuple[Request, bytes | None]:
+    name: str, sent: bytes | Path, earlier: StoredDocument | None = None
+) -> tuple[ParsedRequest, bytes | None]:
     """Read a document that a user has just sent. Also return the body to store, unless that is the same.
 
     A long document comes in a file. Its rows may name the chunks of an `earlier` stored document.
@@ -235,7 +235,9 @@ def read_several(body: bytes) -> tuple[list[str], list[bytes]]:
     """Return the names and the documents in a request for several plans."""
     try:
         bodies = msgspec.json.decode(body, type=_Several).deployments
-        return [msgspec.json.decode(each, type=_Named).name for each in bodies], list(map(bytes, bodies))
+        return [msgspec.json.decode(each, type=_NamedRequest).name for each in bodies], list(
+            map(bytes, bodies)
+        )
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise InputError(
             f"The body must list `deployments`, each with its name: {str(error)[:300]}."

@@ -19,7 +19,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.digests import digest
-from tasuki.p4.bmv2.schema import State
+from tasuki.p4.bmv2.schema import StateJson
 from tasuki.p4.faults import Value, read_number
 from tasuki.p4.key_conversion import MeaningLostError, recoded
 from tasuki.p4.settings import Member
@@ -39,7 +39,7 @@ class _Key(NamedTuple):
     fields: frozenset[p4.Field]
 
 
-class Declared:
+class DeclaredValueSets:
     """The value sets of one version's program and P4Info."""
 
     def __init__(self, program: bytes, p4info: str | None) -> None:
@@ -78,7 +78,7 @@ class Declared:
 
 
 def follow_value_sets(
-    value_sets: Mapping[str, list[Member]], old: Declared, new: Declared
+    value_sets: Mapping[str, list[Member]], old: DeclaredValueSets, new: DeclaredValueSets
 ) -> dict[str, list[Member]]:
     """Leave out the sets that are lost. The new program rejects one with another number of fields."""
     followed = {name: members for name, members in value_sets.items() if not (members and new.has(name))}
@@ -88,7 +88,9 @@ def follow_value_sets(
     return followed
 
 
-def lost_value_sets(value_sets: Mapping[str, list[Member]], old: Declared, new: Declared) -> dict[str, str]:
+def lost_value_sets(
+    value_sets: Mapping[str, list[Member]], old: DeclaredValueSets, new: DeclaredValueSets
+) -> dict[str, str]:
     """Say, of each set whose members would mean something else, why they would."""
     lost = {}
     for name, members in sorted(value_sets.items()):
@@ -100,7 +102,9 @@ def lost_value_sets(value_sets: Mapping[str, list[Member]], old: Declared, new: 
     return lost
 
 
-def _followed(name: str, members: list[Member], old: Declared, new: Declared) -> list[Member]:
+def _followed(
+    name: str, members: list[Member], old: DeclaredValueSets, new: DeclaredValueSets
+) -> list[Member]:
     if _has_another_field(name, old, new):
         raise MeaningLostError("one of its fields is replaced by another")
     order, counts = (
@@ -126,7 +130,7 @@ def _followed(name: str, members: list[Member], old: Declared, new: Declared) ->
 
 
 def _recoded_column(
-    values: list[Value], name: str, positions: tuple[int, int], old: Declared, new: Declared
+    values: list[Value], name: str, positions: tuple[int, int], old: DeclaredValueSets, new: DeclaredValueSets
 ) -> list[Value]:
     """A value that keeps its meaning as it is written keeps its spelling, by which files are compared."""
     holders = value_set_holder(name, positions[0]), value_set_holder(name, positions[1])
@@ -145,7 +149,7 @@ def _recoded_column(
     return followed
 
 
-def _has_another_field(value_set: str, old: Declared, new: Declared) -> bool:
+def _has_another_field(value_set: str, old: DeclaredValueSets, new: DeclaredValueSets) -> bool:
     """Say whether every select has replaced a key, and no P4Info shows that the set has the same fields."""
     if old.field_names(value_set) and sorted(old.field_names(value_set)) == sorted(
         new.field_names(value_set)
@@ -161,7 +165,7 @@ def _has_another_field(value_set: str, old: Declared, new: Declared) -> bool:
     return bool(alike) and all(itertools.starmap(is_replaced, alike))
 
 
-def _reordering(value_set: str, old: Declared, new: Declared) -> list[int] | None:
+def _reordering(value_set: str, old: DeclaredValueSets, new: DeclaredValueSets) -> list[int] | None:
     """Say where each of a set's fields was before, unless none has moved.
 
     Selects may look one set up with their keys in different orders. Its fields have moved only if the keys
@@ -178,7 +182,7 @@ def _reordering(value_set: str, old: Declared, new: Declared) -> list[int] | Non
     return orders[0] if orders and all(order != sorted(order) for order in orders) else None
 
 
-def _keys_of(state: State) -> list[_Key]:
+def _keys_of(state: StateJson) -> list[_Key]:
     copied: dict[str, _Key] = {}
     for operation in msgspec.to_builtins(state.parser_ops):
         match operation:

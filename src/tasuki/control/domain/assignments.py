@@ -139,7 +139,7 @@ class Assignments:
         for node in list(itertools.islice(self._to_remind, count)):
             self._send_config(node, is_urgent=False)
 
-    def heeds(self, report: messages.Report) -> bool:
+    def heeds(self, report: messages.ReportPatch) -> bool:
         """Say whether a report is from the node's present controller. An earlier one's may be older news."""
         assignment = self._assigned.get(report.node)
         if assignment is None or assignment.number != report.assignment:
@@ -147,7 +147,7 @@ class Assignments:
         self._unreported_since_s.pop(report.node, None)
         return True
 
-    def note_reach(self, report: messages.Report) -> None:
+    def note_reach(self, report: messages.ReportPatch) -> None:
         """Begin or end a node's offers, after a report that is heeded."""
         node, earlier = report.node, self._offers.get(report.node)
         if report.encoded is None:
@@ -167,7 +167,7 @@ class Assignments:
             others = sorted(wanted - {assignment.controller})
             if others and now_s >= offers.last_s + offers.every_s:
                 turn = zlib.crc32(node.encode()) + offers.made
-                self._send(others[turn % len(others)], messages.Offer(node, assignment.number))
+                self._send(others[turn % len(others)], messages.OfferNode(node, assignment.number))
                 offers.made, offers.last_s = offers.made + 1, now_s
 
     def hand_over(self, node: str, assignment: int, controller: str) -> None:
@@ -181,7 +181,7 @@ class Assignments:
         ):
             return
         if offers.is_silent or controller == self._homes[node]:
-            self._send(present.controller, messages.Release((node,)))
+            self._send(present.controller, messages.ReleaseNodes((node,)))
             self._unreported_since_s.setdefault(node, self._heard_s[present.controller])
             self._assign(controller, [node])
 
@@ -203,14 +203,14 @@ class Assignments:
                 moves[home].append(node)
                 self._unreported_since_s.setdefault(node, self._heard_s[present])
         for controller, nodes in releases.items():
-            self._send(controller, messages.Release(tuple(nodes)))
+            self._send(controller, messages.ReleaseNodes(tuple(nodes)))
         for controller, nodes in moves.items():
             self._assign(controller, nodes)
 
     def _assign(self, controller: str, nodes: list[str]) -> None:
         self.latest += 1
         cabling = {node: self._cabled.cabling(node) for node in nodes} if self._cabled else {}
-        self._send(controller, messages.Assign(self.latest, tuple(nodes), cabling))
+        self._send(controller, messages.AssignNode(self.latest, tuple(nodes), cabling))
         for node in nodes:
             self._assigned[node] = _Assignment(controller, self.latest)
             self._send_config(node)

@@ -13,7 +13,7 @@ from tasuki.errors import NotFoundError
 _MOST_BYTES = 8 << 20
 
 
-class Blobs:
+class FetchedBlobs:
     """Fetches each digest once, however many nodes wait for it, and caches the most recently used."""
 
     def __init__(self, ask: Callable[[str], None]) -> None:

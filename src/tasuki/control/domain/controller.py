@@ -12,7 +12,7 @@ import structlog
 import uvloop
 
 from tasuki.control.domain import messages
-from tasuki.control.domain.blobs import Blobs
+from tasuki.control.domain.blobs import FetchedBlobs
 from tasuki.control.domain.driver import Driver, Surroundings
 from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.control.domain.spares import SpareChannels
@@ -105,12 +105,12 @@ class _Controller:
         self._epoch, self._leader = epoch, channel
         self._directory.learn(lead.added)
         log.info("following leader", epoch=epoch)
-        blobs = Blobs(lambda digest: channel.send(messages.Fetch(digest)))
+        blobs = FetchedBlobs(lambda digest: channel.send(messages.Fetch(digest)))
         around = Surroundings(
             self._directory, self.watchdog, self._process_states, blobs, channel.send, self._spares
         )
         async with self._following, asyncio.TaskGroup() as tasks:
-            share = _Share(lead, around, tasks)
+            share = _NodeShare(lead, around, tasks)
             tasks.create_task(_beat(channel))
             try:
                 while True:
@@ -121,11 +121,11 @@ class _Controller:
 
 async def _beat(channel: _LeaderChannel) -> None:
     while True:
-        channel.send(messages.Beat())
+        channel.send(messages.ControllerBeat())
         await asyncio.sleep(TICK_S)
 
 
-class _Share:
+class _NodeShare:
     """The nodes that one leader has given this controller.
 
     Each node has its own task, so no node delays another.
@@ -142,22 +142,22 @@ class _Share:
         match message:
             case messages.Configure():
                 self._drivers[message.node].configure(message)
-            case messages.Relay(node, encoded):
+            case messages.RelayedFeed(node, encoded):
                 self._drivers[node].feed(encoded)
             case messages.Blob(digest, content):
                 self._around.blobs.arrived(digest, content)
             case messages.BlobPiece():
                 self._around.blobs.piece_arrived(message)
-            case messages.Assign(assignment, nodes, cabling):
+            case messages.AssignNode(assignment, nodes, cabling):
                 for node in nodes:
                     bid, recabling = ElectionId(self._epoch, assignment), self._recabling(cabling.get(node))
                     self._drivers[node] = Driver(node, bid, self._around, recabling)
                     self._running[node] = self._tasks.create_task(self._drivers[node].run())
-            case messages.Release(nodes):
+            case messages.ReleaseNodes(nodes):
                 for node in nodes:
                     del self._drivers[node]
                     self._running.pop(node).cancel()
-            case messages.Offer():
+            case messages.OfferNode():
                 self._tasks.create_task(self._try_to_reach(message))
             case messages.Ask():
                 self._tasks.create_task(self._answer(message))
@@ -170,7 +170,7 @@ class _Share:
             cabling, {n: at for n, at in self._added.items() if at.vxlan or n in cabling.mbps}
         )
 
-    async def _try_to_reach(self, offer: messages.Offer) -> None:
+    async def _try_to_reach(self, offer: messages.OfferNode) -> None:
         client = NodeClient(offer.node, self._around.directory, ElectionId(self._epoch, 0))
         if await client.answers(within_s=_OFFER_TIMEOUT_S):
             self._around.tell_leader(messages.Reached(offer.node, offer.assignment))
@@ -179,7 +179,7 @@ class _Share:
         try:
             if ask.node not in self._drivers:
                 raise UnavailableError(f"{ask.node} is moving to another controller.")
-            answer = messages.Answer(ask.number, 0, await self._drivers[ask.node].ask(ask.query))
+            answer = messages.NodeAnswer(ask.number, 0, await self._drivers[ask.node].ask(ask.query))
         except TasukiError as error:
-            answer = messages.Answer(ask.number, status_of(error).value, str(error).encode())
+            answer = messages.NodeAnswer(ask.number, status_of(error).value, str(error).encode())
         self._around.tell_leader(answer)

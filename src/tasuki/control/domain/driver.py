@@ -11,9 +11,9 @@ import msgspec
 import structlog
 
 from tasuki.cancelling import unless_cancelled
-from tasuki.control.domain.blobs import Blobs
-from tasuki.control.domain.holdings import Holdings, Preparation, Wanted, banks_of_all
-from tasuki.control.domain.messages import Configure, FromController, Outranked, Relay, Report
+from tasuki.control.domain.blobs import FetchedBlobs
+from tasuki.control.domain.holdings import NodeHoldings, Preparation, Wanted, banks_of_all
+from tasuki.control.domain.messages import Configure, FromController, Outranked, RelayedFeed, ReportPatch
 from tasuki.control.domain.spares import SpareChannels
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.grpc_channel import NodeChannel
@@ -23,7 +23,7 @@ from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
 from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, PrepareBanksOrder, Query, RecableOrder
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
-from tasuki.wire.watchdog import Watch, Watchdog
+from tasuki.wire.watchdog import PeerWatch, Watchdog
 
 LARGE_BANK_BYTES = 512 << 10
 """Some 20,000 rows. For a smaller bank, a second round trip would cost more than it spares other tenants."""
@@ -47,7 +47,7 @@ class Surroundings:
     directory: Directory
     watchdog: Watchdog
     process_states: ProcessStates
-    blobs: Blobs
+    blobs: FetchedBlobs
     tell_leader: Callable[[FromController], None]
     spares: SpareChannels
     has_leader_gone: asyncio.Event = field(default_factory=asyncio.Event)
@@ -157,11 +157,11 @@ class Driver:
         is_working = self._around.process_states.of(self._node) is ProcessState.WORKING
         return _DEAD_INTERVAL_WHEN_WORKING if is_working and not client.has_no_path else 1
 
-    async def _hear(self, client: NodeClient, watch: Watch) -> None:
+    async def _hear(self, client: NodeClient, watch: PeerWatch) -> None:
         message = await client.receive()
         watch.heard()
         if isinstance(message, EncodedFed):
-            self._around.tell_leader(Relay(self._node, message.encoded))
+            self._around.tell_leader(RelayedFeed(self._node, message.encoded))
         elif isinstance(message, bytes):
             self._report(message)
         elif message is not None and message > self._election_id:
@@ -171,9 +171,9 @@ class Driver:
 
     def _report(self, encoded: bytes | None, death: ProcessState | None = None) -> None:
         fate = death is not None, death is ProcessState.GONE_WITH_CELLS
-        self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded, *fate))
+        self._around.tell_leader(ReportPatch(self._node, self._election_id.assignment, encoded, *fate))
 
-    async def _probe(self, client: NodeClient, watch: Watch) -> None:
+    async def _probe(self, client: NodeClient, watch: PeerWatch) -> None:
         directory = self._around.directory
         keepalive = KeepaliveSender(directory.nodes[self._node].p4runtime, self._election_id, watch.heard)
         with contextlib.closing(keepalive):
@@ -193,7 +193,7 @@ class Driver:
             await client.ask(self._recabling)
         if self._wanted is None:  # A new leader waits for every node's report, and for no inventory.
             await self._config_changed.wait()
-        holdings = Holdings(await client.inventory())
+        holdings = NodeHoldings(await client.inventory())
         while True:
             self._config_changed.clear()
             try:
@@ -207,10 +207,10 @@ class Driver:
             except InputError as error:
                 # The node reports the rejection itself, and only another config can help.
                 log.warning("config rejected", node=self._node, why=str(error))
-                holdings = Holdings(await client.inventory())
+                holdings = NodeHoldings(await client.inventory())
             await self._config_changed.wait()
 
-    async def _match(self, client: NodeClient, holdings: Holdings, wanted: Wanted) -> None:
+    async def _match(self, client: NodeClient, holdings: NodeHoldings, wanted: Wanted) -> None:
         config, blobs = wanted.config, self._around.blobs
         if not holdings.accepts(config):
             return
@@ -234,7 +234,7 @@ class Driver:
             client, holdings.preparation, large
         )  # The write may have made their room.
 
-    async def _reprogram(self, client: NodeClient, holdings: Holdings, order: DeviceConfig) -> None:
+    async def _reprogram(self, client: NodeClient, holdings: NodeHoldings, order: DeviceConfig) -> None:
         """Have the switch parse banks during its outage, if their routes come early."""
         holdings.note_loading(order.pipeline)
         self._banks_have_come.clear()
@@ -246,7 +246,7 @@ class Driver:
         finally:
             preparing.cancel()
 
-    async def _prepare_early_banks(self, client: NodeClient, holdings: Holdings) -> None:
+    async def _prepare_early_banks(self, client: NodeClient, holdings: NodeHoldings) -> None:
         await self._banks_have_come.wait()
         if (wanted := self._wanted) is None:
             return
@@ -272,7 +272,7 @@ class Driver:
             self._preparing.pop(task)(are_ready=task.result())
 
 
-def _take_out_large(holdings: Holdings, wanted: Wanted, banks: _Banks) -> _Banks:
+def _take_out_large(holdings: NodeHoldings, wanted: Wanted, banks: _Banks) -> _Banks:
     """Remove and return the banks that are to be prepared beside the writes."""
     large = {key for key, content in banks.items() if len(content) >= LARGE_BANK_BYTES}
     return {key: banks.pop(key) for key in holdings.begin_preparing(wanted, large)}

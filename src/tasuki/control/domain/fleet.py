@@ -26,7 +26,7 @@ from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
-from tasuki.forwarding.controller_queue import Batch, HandOver, Reading, SavedQueue
+from tasuki.forwarding.controller_queue import HandOver, ListenerBatch, QueueReading, SavedQueue
 from tasuki.forwarding.cpu_port import Entered
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, decode_report
@@ -34,7 +34,7 @@ from tasuki.p4runtime.hits import Hits
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs
-from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Query
+from tasuki.wire.p4runtime.externs import Counters, LinkPacket, Query
 from tasuki.wire.p4runtime.service import ElectionId, error_of
 from tasuki.wire.watchdog import TICK_S, Watchdog
 
@@ -65,10 +65,10 @@ class ControllerStatus:
 @dataclass(slots=True)
 class _Connection:
     channel: _ControllerChannel
-    answers: dict[int, asyncio.Future[messages.Answer | None]] = field(default_factory=dict)
+    answers: dict[int, asyncio.Future[messages.NodeAnswer | None]] = field(default_factory=dict)
     sent_ahead: LRUCache[str, None] = field(default_factory=lambda: LRUCache(_PROGRAMS_A_CONTROLLER_KEEPS))
 
-    def settle(self, number: int, answer: messages.Answer | None) -> None:
+    def settle(self, number: int, answer: messages.NodeAnswer | None) -> None:
         future = self.answers.get(number)
         if future is not None and not future.done():
             future.set_result(answer)
@@ -220,7 +220,7 @@ class Fleet:
     def feed(self, node: str, feed: Feed) -> None:
         """Never waits, and the feed may be lost."""
         if controller := self._assignments.controller_of(node):
-            self._send(controller, messages.Relay(node, externs.pack(feed)))
+            self._send(controller, messages.RelayedFeed(node, externs.pack(feed)))
 
     def heard_until_s(self) -> float:
         """On the monotonic clock. Later news may be stuck in a silent controller, or between two."""
@@ -294,12 +294,12 @@ class Fleet:
         node: str,
         deployment: str,
         listeners: frozenset[str],
-        reading: Reading | None = None,
+        reading: QueueReading | None = None,
         wait_s: float = 0.0,
-    ) -> Batch:
+    ) -> ListenerBatch:
         """Tell a node which roles listen now, and fetch the next packet-ins or digests of one of them."""
         order = externs.QueueOrder(deployment, (self._epoch, time.monotonic_ns()), listeners, reading, wait_s)
-        return msgspec.msgpack.decode(await self._ask(node, order, wait_s), type=Batch)
+        return msgspec.msgpack.decode(await self._ask(node, order, wait_s), type=ListenerBatch)
 
     async def hand_over_queues(self, node: str, steps: HandOver) -> SavedQueue | None:
         answer = await self._ask(node, externs.HandOverOrder(steps))
@@ -307,10 +307,10 @@ class Fleet:
 
     async def capture(
         self, node: str, neighbour: str, *, seconds: float, most_packets: int
-    ) -> list[CapturedPacket]:
+    ) -> list[LinkPacket]:
         """The packets that cross one link, in both directions, until either limit is reached."""
         answer = await self._ask(node, externs.CaptureQuery(neighbour, seconds, most_packets), seconds)
-        return msgspec.json.decode(answer, type=list[CapturedPacket])
+        return msgspec.json.decode(answer, type=list[LinkPacket])
 
     async def _ask(self, node: str, query: Query, takes_s: float = 0.0) -> bytes:
         if node not in self._nodes:
@@ -385,23 +385,23 @@ class Fleet:
                     watch.heard()
                     self._assignments.heard(controller, time.monotonic())
                     match message:
-                        case messages.Report():
+                        case messages.ReportPatch():
                             self._heed(message)
-                        case messages.Relay(node, encoded):
+                        case messages.RelayedFeed(node, encoded):
                             self._on_fed(node, _decode_fed(encoded))
-                        case messages.Beat() if controller not in self._connections:
+                        case messages.ControllerBeat() if controller not in self._connections:
                             self._connections[controller] = connection
                             self._assignments.join(controller, time.monotonic())
                         case messages.Reached(node, assignment):
                             self._assignments.hand_over(node, assignment, controller)
                         case messages.Fetch(digest):
                             fetches.create_task(self._send_blob(channel, digest))
-                        case messages.Answer(number):
+                        case messages.NodeAnswer(number):
                             connection.settle(number, message)
                         case messages.Outranked(by):
                             self._note_rank(by)
 
-    def _heed(self, report: messages.Report) -> None:
+    def _heed(self, report: messages.ReportPatch) -> None:
         if self._assignments.heeds(report):
             self._assignments.note_reach(report)
             last, heard = self._last_reports.pop(report.node, NO_REPORT), None

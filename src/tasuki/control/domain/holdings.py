@@ -14,7 +14,7 @@ from typing import Any
 from tasuki.control.domain.messages import Configure, PackedRoutes
 from tasuki.forwarding import Pipeline
 from tasuki.forwarding.patches import patch_between, patched
-from tasuki.wire.p4runtime.externs import BankKey, Change, Inventory, RestoreOrder
+from tasuki.wire.p4runtime.externs import BankKey, Inventory, NodeChange, RestoreOrder
 
 Routes = Mapping[int, PackedRoutes]
 
@@ -65,7 +65,7 @@ class Preparation:
             self.failed |= keys
 
 
-class Holdings:
+class NodeHoldings:
     """What a node holds, as one session knows it. Nobody else can write while the session lasts."""
 
     def __init__(self, inventory: Inventory) -> None:
@@ -103,13 +103,13 @@ class Holdings:
         """Return what must reach the node ahead of the `change`."""
         return [order for each in self._to_install(wanted).values() for order in each.saved_cells]
 
-    def change(self, wanted: Wanted, contents: Mapping[str, bytes]) -> Change:
+    def change(self, wanted: Wanted, contents: Mapping[str, bytes]) -> NodeChange:
         """Return the one write that is needed. `contents` has each of `banks_to_add`, by its digest."""
         held, config, new = self._held, wanted.config, self._to_install(wanted)
         banks = self._banks_wanted(wanted)
         ready = self.preparation.ready
         commits = patch_between(self._commits_written, wanted.commits)
-        return Change(
+        return NodeChange(
             config.boot,
             config.revision,
             remove_generations=held.generations.difference(wanted.routes),
@@ -130,7 +130,7 @@ class Holdings:
             is_urgent=config.is_urgent,
         )
 
-    def note_written(self, wanted: Wanted, change: Change) -> None:
+    def note_written(self, wanted: Wanted, change: NodeChange) -> None:
         held = self._held
         generations = (held.generations - change.remove_generations).union(self._to_install(wanted))
         banks = (held.banks - change.remove_banks).union(change.add_banks)

@@ -40,18 +40,18 @@ class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
         return cls(routes.deployment, routes.generation, banks, encoded, tuple(orders), has_cells)
 
 
-class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class _DomainMessage(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class Lead(_Message, frozen=True):
+class Lead(_DomainMessage, frozen=True):
     """The leader's first message. `added` are the nodes that the fabric has gained since it was started."""
 
     epoch: int
     added: Mapping[str, NodeAddresses] = {}
 
 
-class Assign(_Message, frozen=True):
+class AssignNode(_DomainMessage, frozen=True, tag="Assign"):
     """Assigns a node to a controller.
 
     Once the fabric has changed, the node may have started on an earlier fabric, and is told its `cabling`.
@@ -62,11 +62,11 @@ class Assign(_Message, frozen=True):
     cabling: Mapping[str, Cabling] = {}
 
 
-class Release(_Message, frozen=True):
+class ReleaseNodes(_DomainMessage, frozen=True, tag="Release"):
     nodes: tuple[str, ...]
 
 
-class Offer(_Message, frozen=True):
+class OfferNode(_DomainMessage, frozen=True, tag="Offer"):
     """Asks a controller to try to reach a node that another controller has under this `assignment`.
 
     The controller answers only if it succeeds.
@@ -76,7 +76,7 @@ class Offer(_Message, frozen=True):
     assignment: int
 
 
-class Configure(_Message, frozen=True):
+class Configure(_DomainMessage, frozen=True):
     """A `NodeConfig`, whose `routes` and `commits` are patches to this assignment's previous config.
 
     It `can_wait` if nobody is waiting for what it changes. If it `is_urgent`, the node reports at once.
@@ -102,14 +102,14 @@ class Configure(_Message, frozen=True):
     is_urgent: bool = True
 
 
-class Blob(_Message, frozen=True):
+class Blob(_DomainMessage, frozen=True):
     """Answers a `Fetch`. `content` is None if the leader could not read it."""
 
     digest: str
     content: bytes | None
 
 
-class BlobPiece(_Message, frozen=True):
+class BlobPiece(_DomainMessage, frozen=True):
     """Part of the answer to a `Fetch` of long content. Other messages go in between the pieces."""
 
     digest: str
@@ -118,24 +118,24 @@ class BlobPiece(_Message, frozen=True):
     is_last: bool
 
 
-class Ask(_Message, frozen=True):
+class Ask(_DomainMessage, frozen=True):
     number: int
     node: str
     query: Query
 
 
-class Relay(_Message, frozen=True):
+class RelayedFeed(_DomainMessage, frozen=True, tag="Relay"):
     """An encoded `Feed` on its way to a node, or the node's `Fed` on its way back. Either may be lost."""
 
     node: str
     encoded: bytes
 
 
-class Beat(_Message, frozen=True):
+class ControllerBeat(_DomainMessage, frozen=True, tag="Beat"):
     """The controller is alive, and follows this leader."""
 
 
-class Report(_Message, frozen=True):
+class ReportPatch(_DomainMessage, frozen=True, tag="Report"):
     """An encoded patch to the last `NodeReport`, or None if the node cannot be reached.
 
     The node `is_dead`, and not just silent, if its supervisor says that it has no process. A dead node
@@ -149,24 +149,24 @@ class Report(_Message, frozen=True):
     has_cells: bool = False
 
 
-class Reached(_Message, frozen=True):
-    """The node of an `Offer` has answered this controller."""
+class Reached(_DomainMessage, frozen=True):
+    """The node of an `OfferNode` has answered this controller."""
 
     node: str
     assignment: int
 
 
-class Outranked(_Message, frozen=True):
+class Outranked(_DomainMessage, frozen=True):
     """The controller, or one of its nodes, has seen this higher election id."""
 
     by: ElectionId
 
 
-class Fetch(_Message, frozen=True):
+class Fetch(_DomainMessage, frozen=True):
     digest: str
 
 
-class Answer(_Message, frozen=True):
+class NodeAnswer(_DomainMessage, frozen=True, tag="Answer"):
     """`status` is gRPC's. Unless it is 0, `content` says what went wrong."""
 
     number: int
@@ -174,5 +174,5 @@ class Answer(_Message, frozen=True):
     content: bytes
 
 
-FromLeader = Lead | Assign | Release | Offer | Configure | Blob | BlobPiece | Ask | Relay
-FromController = Beat | Report | Reached | Outranked | Fetch | Answer | Relay
+FromLeader = Lead | AssignNode | ReleaseNodes | OfferNode | Configure | Blob | BlobPiece | Ask | RelayedFeed
+FromController = ControllerBeat | ReportPatch | Reached | Outranked | Fetch | NodeAnswer | RelayedFeed

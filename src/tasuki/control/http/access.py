@@ -24,12 +24,12 @@ from tasuki.control.http import named_tokens, operator_tokens, page_sessions
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
-from tasuki.control.views import Counts
+from tasuki.control.views import DeploymentCounts
 from tasuki.digests import digest, digest_of_file
 from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
 from tasuki.json_text import as_utf8, reject_repeated_keys
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
-from tasuki.rollout import Caller, Deployment, Situation, State, version_key
+from tasuki.rollout import Deployment, Requester, Situation, State, version_key
 from tasuki.rollout.model.deployment_records import Version
 from tasuki.rollout.wishes import intent, repeats, tenancy
 from tasuki.store import current_leader
@@ -63,7 +63,7 @@ Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
 
 @dataclass(slots=True)
-class Snapshot:
+class FreshSituation:
     """The situation from which a request is answered: the latest at some instant after the request came.
 
     A situation holds a whole state, so it is let go when the request ends. Connections, timers and
@@ -77,10 +77,10 @@ class Snapshot:
 class RequestContext:
     """One request to the leader."""
 
-    caller: Caller
+    caller: Requester
     server: ServerContext
     leader: Leader
-    snapshot: Snapshot
+    snapshot: FreshSituation
     arrived_s: float
     token: str
     keyed: repeats.Keyed | None = None
@@ -140,7 +140,7 @@ class RequestContext:
         """Make a change durable, unless a request with the same `Idempotency-Key` has made it already."""
         return await self.leader.change(partial(repeats.once, self.keyed, decide))
 
-    def packet_counts(self) -> Counts:
+    def packet_counts(self) -> DeploymentCounts:
         leader = self.leader
         packet_outs = leader.fleet.count_waiting_packet_outs()
         return self.server.packet_counts.of(
@@ -212,7 +212,7 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
         raise _unknown_token()
     named_tokens.require_role(caller, request.method, request.scope["path"])
     arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
-    return RequestContext(caller, server, leader, Snapshot(situation), arrived_s, token)
+    return RequestContext(caller, server, leader, FreshSituation(situation), arrived_s, token)
 
 
 def is_operator(request: Request) -> bool:
@@ -245,16 +245,16 @@ def may_be_known(server: ServerContext, token: str) -> bool:
     return len(token) in lengths or token.startswith(_TENANT_TOKEN_PREFIX) or named_tokens.is_named(token)
 
 
-def caller_with(server: ServerContext, state: State, token: str) -> Caller | None:
+def caller_with(server: ServerContext, state: State, token: str) -> Requester | None:
     """Return the operator or tenant that has this token, or None."""
     if named_tokens.is_named(token):
         return named_tokens.caller_with(token, state, server.settings.directory.keyring.keys)
     if operator_tokens.is_good(token, state, server.settings.directory.keyring.keys):
-        return Caller(tenancy.OPERATOR)
+        return Requester(tenancy.OPERATOR)
     hashed = digest(token.encode())
     for name, tenant in state.tenants.items():
         if hmac.compare_digest(tenant.token_sha256, hashed):
-            return Caller(name, name, tenant)
+            return Requester(name, name, tenant)
     return None
 
 

@@ -5,7 +5,7 @@ from collections import defaultdict, deque
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.callers import OpenCalls
-from tasuki.control.health import Health
+from tasuki.control.health import HealthChecks
 from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.http.page_sessions import SignInCodes
 from tasuki.control.http.polls import Polls
@@ -27,7 +27,7 @@ class ServerContext:
         self.store = store
         self.leader: Leader | None = None
         self.takeover = Takeover()
-        self.health: Health | None = None
+        self.health: HealthChecks | None = None
         self.packet_counts = views.PacketCounts()
         self.metrics = RequestMetrics()
         self._refusals: dict[str | None, deque[api.Refusal]] = defaultdict(

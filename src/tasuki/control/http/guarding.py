@@ -10,14 +10,14 @@ from functools import partial
 
 import structlog
 
-from tasuki.control.http.access import RequestContext, Snapshot
+from tasuki.control.http.access import FreshSituation, RequestContext
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.routes.submissions import restore_version
 from tasuki.control.inspection import watching
 from tasuki.control.leading.leader import Leader
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.rollout import Caller, Deployment, Situation, State, Version, version_key
-from tasuki.rollout.model.guards import Guard
+from tasuki.rollout import Deployment, Requester, Situation, State, Version, version_key
+from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.retention import owner_of_author
 
@@ -28,7 +28,7 @@ log = structlog.get_logger()
 
 
 @mapped
-def _open_guards(version: Version) -> Guard | None:
+def _open_guards(version: Version) -> GuardRecord | None:
     return version.guard if version.guard and version.guard.is_open else None
 
 
@@ -68,8 +68,8 @@ async def _take_a_step(
 
 
 async def _undo(
-    server: ServerContext, leader: Leader, deployment: Deployment, version: Version, guard: Guard
-) -> Guard:
+    server: ServerContext, leader: Leader, deployment: Deployment, version: Version, guard: GuardRecord
+) -> GuardRecord:
     """Go back to what served before, as the version's author would."""
     state, number, owner = leader.state, version.number, owner_of_author(version.author)
     kept = sorted(state.versions.of(deployment.id).values(), key=lambda each: each.number)
@@ -80,7 +80,7 @@ async def _undo(
     ]
     later = [each.number for each in kept if each.number > number]
 
-    def not_undone(why: str) -> Guard:
+    def not_undone(why: str) -> GuardRecord:
         return replace(
             guard, state="not_undone", outcome=f"{guard.outcome} Version {number} was not undone{why}"
         )
@@ -92,8 +92,8 @@ async def _undo(
     if not served:
         return not_undone(", since no earlier version that has served is kept.")
     rights = state.tenants.get(owner)
-    caller = Caller(version.author, owner if rights else None, rights)
-    context = RequestContext(caller, server, leader, Snapshot(), leader.situation().now_s, token="")
+    caller = Requester(version.author, owner if rights else None, rights)
+    context = RequestContext(caller, server, leader, FreshSituation(), leader.situation().now_s, token="")
     try:
         undo = await restore_version(deployment.name, served[-1], context, base_version=number, reject=True)
     except UnavailableError:

@@ -7,7 +7,7 @@ import time
 from tasuki.control.http import operator_tokens
 from tasuki.digests import digest
 from tasuki.errors import ForbiddenError
-from tasuki.rollout import Caller, State
+from tasuki.rollout import Requester, State
 from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.wishes import tokens
@@ -35,20 +35,20 @@ def good(state: State, name: str, keys: Keys) -> NamedToken | None:
     return tokens.good(state, name, operator_tokens.good_digests(state, keys), time.time())
 
 
-def caller_of(state: State, name: str, token: NamedToken) -> Caller:
+def caller_of(state: State, name: str, token: NamedToken) -> Requester:
     owner = owner_of_author(name)
     rights = state.tenants.get(owner)
-    return Caller(name, owner if rights else None, rights, token.role)
+    return Requester(name, owner if rights else None, rights, token.role)
 
 
-def caller_with(text: str, state: State, keys: Keys) -> Caller | None:
+def caller_with(text: str, state: State, keys: Keys) -> Requester | None:
     name = text.removeprefix(_PREFIX).partition(".")[0]
     token = good(state, name, keys)
     is_it = token and hmac.compare_digest(token.sha256, digest(text.encode()))
     return caller_of(state, name, token) if token and is_it else None
 
 
-def require_role(caller: Caller, method: str, path: str) -> None:
+def require_role(caller: Requester, method: str, path: str) -> None:
     """A request is refused unless it is known to change nothing, so a new route is closed to a reader."""
     if caller.role == "metrics" and (method != "GET" or not _FOR_METRICS.fullmatch(path)):
         raise ForbiddenError(f"The token {caller.name} may only read metrics.")

@@ -16,7 +16,7 @@ from collections import defaultdict
 from cachetools import TTLCache
 
 from tasuki.control.http import named_tokens, operator_tokens
-from tasuki.rollout import Caller, State
+from tasuki.rollout import Requester, State
 from tasuki.rollout.wishes.tenancy import OPERATOR
 from tasuki.wire.keyring import Keyring
 
@@ -35,13 +35,13 @@ def may_ask(method: str, path: str) -> bool:
     return method == "GET" or (method == "POST" and bool(_TRACE.fullmatch(path)))
 
 
-def caller_with(session: str, state: State, keyring: Keyring) -> Caller | None:
+def caller_with(session: str, state: State, keyring: Keyring) -> Requester | None:
     """Return whose session this is, unless it has ended."""
     name = session.removeprefix(_PREFIX).partition(".")[0]
     if name == OPERATOR:
-        caller, digests = Caller(name), operator_tokens.good_digests(state, keyring.keys)
+        caller, digests = Requester(name), operator_tokens.good_digests(state, keyring.keys)
     elif tenant := state.tenants.get(name):
-        caller, digests = Caller(name, name, tenant), [tenant.token_sha256]
+        caller, digests = Requester(name, name, tenant), [tenant.token_sha256]
     elif token := named_tokens.good(state, name, keyring.keys):
         caller, digests = named_tokens.caller_of(state, name, token), [token.sha256]
     else:

@@ -68,7 +68,7 @@ class CounterWrite:
 
 
 @dataclass(frozen=True, slots=True)
-class Counts:
+class ArrayCounts:
     """`arrays` has the sums of one `epoch`, and `live` what each copy that could be reached held.
 
     The sums lack the latest counts of the `silent` copies, which may yet come back with them. Only the
@@ -106,7 +106,7 @@ async def read_counters(
     return _as_json(counts, leader.state.totals.get(deployment.id, Totals()).counter_losses, rows)
 
 
-async def serving_counts(leader: Leader, deployment: Deployment) -> Counts:
+async def serving_counts(leader: Leader, deployment: Deployment) -> ArrayCounts:
     while True:
         epoch = leader.state.deployments.get(deployment.id, deployment).counter_epoch
         counts = await read_counts(leader, deployment, epoch=epoch)
@@ -114,7 +114,7 @@ async def serving_counts(leader: Leader, deployment: Deployment) -> Counts:
             return counts
 
 
-async def _as_json(counts: Counts, losses: int, rows: object) -> AsyncIterator[bytes]:
+async def _as_json(counts: ArrayCounts, losses: int, rows: object) -> AsyncIterator[bytes]:
     yield b'{"arrays":{'
     before_array, pace = b"", Pace()
     for name, cells in sorted(counts.arrays.items()):
@@ -139,7 +139,7 @@ def _in_chunks(indexes: Iterable[int]) -> Iterator[list[int]]:
 
 async def wait_for_counts(
     leader: Leader, deployment: Deployment, *, of: Sequence[CounterWrite] | None = None
-) -> Counts:
+) -> ArrayCounts:
     """As `read_counts`, but give silent copies a moment to answer, or to prove dead."""
     deadline_s = time.monotonic() + LONGEST_WAIT_FOR_A_COPY_S
     while True:
@@ -162,7 +162,7 @@ async def read_counts(
     *,
     of: Sequence[CounterWrite] | None = None,
     epoch: int | None = None,
-) -> Counts:
+) -> ArrayCounts:
     """Store what each copy holds now, and add up all that is stored of the copies and of earlier pipelines.
 
     A reprogramming moves a copy's counts into the totals, so a read that overlaps a reprogramming is retried.
@@ -210,7 +210,7 @@ async def read_counts(
     sums = await _summed([totals.counters, *latest.values()], only)
     serving = of_epoch(sums, serving_epoch) if serving_epoch < epoch else {}
     dead = tuple(copy for copy in missing if copy not in silent)
-    return Counts(
+    return ArrayCounts(
         of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving, totals, dead
     )
 
@@ -238,7 +238,7 @@ def _in_epoch(by_counter: Mapping[str, Answer], epoch: int) -> dict[str, Answer]
 async def write_counters(
     leader: Leader,
     deployment: Deployment,
-    counts: Counts,
+    counts: ArrayCounts,
     writes: Sequence[CounterWrite],
     *,
     request: str = "",
@@ -277,7 +277,7 @@ async def _change_aside(
     raise UnavailableError(f"The switches of {deployment.name} keep changing.")
 
 
-async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
+async def cells_to_change(counts: ArrayCounts, writes: Sequence[CounterWrite]) -> Arrays:
     """Return the cells that do not have the counts which these writes give them.
 
     A cell that has ever counted may be ahead on the silent copies, and is set even if it seems right. So is a

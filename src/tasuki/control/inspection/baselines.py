@@ -15,7 +15,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.control.inspection.arrays import Arrays, CounterWrite, Counts, cells_of
+from tasuki.control.inspection.arrays import ArrayCounts, Arrays, CounterWrite, cells_of
 from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.errors import NotFoundError, UnavailableError
@@ -38,7 +38,7 @@ class Baseline(msgspec.Struct, frozen=True, array_like=True):
 
 
 async def take_baseline(
-    counts: Counts, writes: Iterable[CounterWrite], *, replacing: Sequence[CounterWrite] = ()
+    counts: ArrayCounts, writes: Iterable[CounterWrite], *, replacing: Sequence[CounterWrite] = ()
 ) -> Baseline:
     """Note what the cells of these writes hold. `replacing` has those whose rows replace others."""
     baseline, pace = Baseline(counts.epoch, counts.totals.counter_writes, {}), Pace()
@@ -85,7 +85,7 @@ async def add_replaced_rows(baseline: Baseline, leader: Leader, revision: int) -
                 await pace.step()
 
 
-async def as_of(baseline: Baseline, counts: Counts) -> Counts:
+async def as_of(baseline: Baseline, counts: ArrayCounts) -> ArrayCounts:
     """Return the counts with what was counted since the baseline, in each cell that nobody has set since."""
     if baseline.epoch != counts.epoch:
         return counts

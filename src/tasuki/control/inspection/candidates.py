@@ -13,14 +13,14 @@ import msgspec
 from tasuki import api, p4, trial
 from tasuki.control.compiling.builds import TargetCompiler, load_version
 from tasuki.control.compiling.presets import inherit_presets
-from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
-from tasuki.control.inspection.traces import MOST_COPIES, PagedCells, Snapshot, narrated
-from tasuki.entries import View
+from tasuki.control.inspection.traces import MOST_COPIES, PagedCells, TraceInputs, narrated
+from tasuki.entries import ContentsView
 from tasuki.errors import ConflictError, InputError, UnsupportedError
 from tasuki.fabric import Refusal
-from tasuki.forwarding import Shape
+from tasuki.forwarding import DeclaredShape
 from tasuki.forwarding.packets import drop_after_segment
 from tasuki.forwarding.pages import RegisterCopy, presets_of
 from tasuki.inputs import read_tests
@@ -32,11 +32,11 @@ _NEW = "the new version"
 
 
 @dataclass(frozen=True, slots=True)
-class Candidate:
+class CandidateVersion:
     """A document that has not been acknowledged, and the rows that it starts from if it keeps any."""
 
-    request: Request
-    merged_rows: View | None
+    request: ParsedRequest
+    merged_rows: ContentsView | None
     meter_rates: Mapping[str, Mapping[bytes, bytes]] | None
 
     def load(self) -> trial.Unsplit:
@@ -46,7 +46,7 @@ class Candidate:
         return trial.Unsplit(_NEW, self.request.program, program, entries, self.request.service)
 
 
-def failed_tests(candidate: Candidate, tests: bytes) -> list[trial.Failure]:
+def failed_tests(candidate: CandidateVersion, tests: bytes) -> list[trial.FailedTest]:
     """A program that Tasuki does not support fails no test here, since compiling it gets it refused."""
     read = read_tests(parse_json(tests, "`tests`"))
     try:
@@ -56,14 +56,16 @@ def failed_tests(candidate: Candidate, tests: bytes) -> list[trial.Failure]:
     return trial.failed_tests(version, read)
 
 
-def refusal_for(failures: Sequence[trial.Failure], candidate: Candidate, live: Snapshot | None) -> Refusal:
+def refusal_for(
+    failures: Sequence[trial.FailedTest], candidate: CandidateVersion, live: TraceInputs | None
+) -> Refusal:
     """The live version runs the tests as the candidate did: from its presets, and not from its registers."""
     compared = _load_live(live, with_presets=True) if live and live.document else None
     return trial.refusal_for(failures, candidate.load(), compared)
 
 
 def replay(
-    candidate: Candidate, live: Snapshot, sample: trial.Sample, compiler: TargetCompiler
+    candidate: CandidateVersion, live: TraceInputs, sample: trial.Sample, compiler: TargetCompiler
 ) -> api.Replay:
     sides = []
     for version, file in ((_load_live(live), b"{}"), (candidate.load(), candidate.request.entries)):
@@ -74,13 +76,19 @@ def replay(
 
 
 def trace_candidate(
-    candidate: Candidate, number: int, live: Snapshot | None, port: int, frame: bytes
+    candidate: CandidateVersion, number: int, live: TraceInputs | None, port: int, frame: bytes
 ) -> api.Trace:
     return _trace(candidate.request, candidate.load(), number, live, port, frame)
 
 
 def trace_waiting(
-    name: str, document: bytes, entries: View, number: int, live: Snapshot | None, port: int, frame: bytes
+    name: str,
+    document: bytes,
+    entries: ContentsView,
+    number: int,
+    live: TraceInputs | None,
+    port: int,
+    frame: bytes,
 ) -> api.Trace:
     """Trace a version that is acknowledged, and does not serve yet."""
     request = read_request(name, document)
@@ -95,13 +103,18 @@ def trace_waiting(
 
 
 def _trace(
-    request: Request, version: trial.Unsplit, number: int, live: Snapshot | None, port: int, frame: bytes
+    request: ParsedRequest,
+    version: trial.Unsplit,
+    number: int,
+    live: TraceInputs | None,
+    port: int,
+    frame: bytes,
 ) -> api.Trace:
     """The version has no routes, so its trace has steps and no hops."""
     if port not in version.ports:
         ports = ", ".join(map(str, sorted(version.ports)))
         raise InputError(f"Version {number} of {request.name} has no port {port}, only {ports}.")
-    narrator, state = Narrator(request, without=()), p4.State()
+    narrator, state = Narrator(request, without=()), p4.ArrayState()
     for name, copy in _registers_for(version, request.entries, live).items():
         present = live.registers.get(name) if live else None
         cells = state.registers[name] = PagedCells(
@@ -125,7 +138,7 @@ def _drop_reason(copies: Sequence[trial.Passes]) -> str:
     return drop.name.lower() if drop else "program"
 
 
-def _load_live(live: Snapshot, *, with_presets: bool = False) -> trial.Unsplit:
+def _load_live(live: TraceInputs, *, with_presets: bool = False) -> trial.Unsplit:
     if live.document is None:
         raise ConflictError(
             f"{live.name} no longer keeps the source of version {live.version}, which serves."
@@ -137,7 +150,12 @@ def _load_live(live: Snapshot, *, with_presets: bool = False) -> trial.Unsplit:
 
 
 def _load_with_rows(
-    request: Request, label: str, view: View, *, with_presets: bool, without: tuple[str, ...] = ()
+    request: ParsedRequest,
+    label: str,
+    view: ContentsView,
+    *,
+    with_presets: bool,
+    without: tuple[str, ...] = (),
 ) -> trial.Unsplit:
     program = request.load_program(without=without)
     entries = view.entries(program.tables())
@@ -146,14 +164,14 @@ def _load_with_rows(
     return trial.Unsplit(label, request.program, program, entries, request.service)
 
 
-def _presets_in(request: Request, program: p4.Program) -> Mapping[str, Mapping[int, int]]:
+def _presets_in(request: ParsedRequest, program: p4.Program) -> Mapping[str, Mapping[int, int]]:
     """Read a document's presets without its rows, of which there may be millions."""
     keys = msgspec.json.decode(request.entries, type=dict[str, msgspec.Raw])
     presets = {key: raw for key, raw in keys.items() if key == "register_entries"}
     return p4.load_entries(msgspec.json.encode(presets), program).presets
 
 
-def _registers_for(version: trial.Unsplit, file: bytes, live: Snapshot | None) -> dict[str, RegisterCopy]:
+def _registers_for(version: trial.Unsplit, file: bytes, live: TraceInputs | None) -> dict[str, RegisterCopy]:
     """Give each of a version's registers as it would be if that version took over now.
 
     `file` is the entries file from which the version's own presets were read.
@@ -170,5 +188,5 @@ def _registers_for(version: trial.Unsplit, file: bytes, live: Snapshot | None) -
                 each for each in pages if not p4.is_added(array.name) or each.shape.width_bits == array.bits
             ]
             presets = presets_of(all_presets.get(array.name, {}))
-            copies[array.name] = RegisterCopy.taken_up(kept, Shape(array.bits, array.size), presets)
+            copies[array.name] = RegisterCopy.taken_up(kept, DeclaredShape(array.bits, array.size), presets)
     return copies

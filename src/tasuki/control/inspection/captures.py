@@ -7,7 +7,7 @@ from tasuki.control.inspection.splits import split_of
 from tasuki.control.leading.leader import Leader
 from tasuki.errors import NotFoundError
 from tasuki.fabric import TAG_BYTES
-from tasuki.forwarding import Hop, Ingress, Run
+from tasuki.forwarding import Ingress, NextHop, Run
 from tasuki.rollout import Generation, State
 from tasuki.split import Split
 
@@ -65,11 +65,11 @@ async def _meanings(leader: Leader, state: State, ends: tuple[str, str]) -> dict
     return meanings
 
 
-def _carried_into(generation: Generation, split: Split) -> dict[Hop, int]:
+def _carried_into(generation: Generation, split: Split) -> dict[NextHop, int]:
     """For each entry that packets can reach, what the last segment before it hands on."""
     entries = generation.routing.entries
     reached = {
-        Hop(node, index): 0
+        NextHop(node, index): 0
         for node, held in entries.items()
         for index, entry in enumerate(held)
         if isinstance(entry.action, Ingress)

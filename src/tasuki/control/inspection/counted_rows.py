@@ -10,7 +10,7 @@ from tasuki.control.inspection.arrays import Arrays, serving_counts
 from tasuki.control.inspection.rows import summary_of
 from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import Pace
-from tasuki.entries import Kind, Schema, Space, TableEntry, View, items
+from tasuki.entries import ContentsView, ItemKind, Schema, Space, TableEntry, items
 from tasuki.entries.documents import dump_row
 from tasuki.rollout import Deployment
 from tasuki.writes.rates import MOST_CHARGED_FOR_A_LISTING, ROWS_OF_A_RUN_FOR_AN_UPDATE
@@ -45,9 +45,9 @@ async def rows_of(
 ) -> dict[str, dict[int, str]]:
     """Word the matches of the rows that have counted, by counter and index."""
 
-    def pick(view: View) -> tuple[Schema, dict[str, list[bytes]]]:
+    def pick(view: ContentsView) -> tuple[Schema, dict[str, list[bytes]]]:
         counting = [table for table, counter in view.schema.direct_counters.items() if arrays.get(counter)]
-        keys = {table: list(view.items_in(Space(Kind.ROW, table))) for table in counting}
+        keys = {table: list(view.items_in(Space(ItemKind.ROW, table))) for table in counting}
         view.listed = min(
             sum(map(len, keys.values())) // ROWS_OF_A_RUN_FOR_AN_UPDATE, MOST_CHARGED_FOR_A_LISTING
         )

@@ -16,7 +16,7 @@ from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
 from tasuki.control.inspection.traces import (
     MOST_COPIES,
-    Snapshot,
+    TraceInputs,
     answer_from_snapshot,
     most_passes,
     port_of,
@@ -86,12 +86,12 @@ def _commonest(encoded: Mapping[str, bytes], most: int) -> tuple[int, list[tuple
 
 
 def _explained_samples(
-    sampled: int, snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]
+    sampled: int, snapshot: TraceInputs, dropped: list[tuple[DroppedPacket, int]]
 ) -> api.DropSamples:
     return api.DropSamples(sampled=sampled, drops=_explain(snapshot, dropped))
 
 
-def _explain(snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]) -> tuple[api.DropSample, ...]:
+def _explain(snapshot: TraceInputs, dropped: list[tuple[DroppedPacket, int]]) -> tuple[api.DropSample, ...]:
     """Run each packet through the source, for its headers and the statement that drops it."""
     narrator = None
     if snapshot.document is not None:
@@ -111,7 +111,7 @@ def _explain(snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]) -> tu
 
 
 def _narrated(
-    sample: api.DropSample, packet: DroppedPacket, narrator: Narrator, snapshot: Snapshot
+    sample: api.DropSample, packet: DroppedPacket, narrator: Narrator, snapshot: TraceInputs
 ) -> api.DropSample:
     entries = snapshot.entries.entries(narrator.program.tables())
     source = p4.Interpreter(narrator.program, entries, state=snapshot.new_state())

@@ -8,21 +8,21 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 
 from tasuki import api, p4
 from tasuki.api.wording import show_key
-from tasuki.control.compiling.request import Request
+from tasuki.control.compiling.request import ParsedRequest
 from tasuki.control.inspection.rows import summary_of
 from tasuki.control.inspection.sources import SourceNames
 from tasuki.p4.rekeying import with_key_changes
 
 
 class Narrator:
-    def __init__(self, request: Request, *, without: Container[str]) -> None:
+    def __init__(self, request: ParsedRequest, *, without: Container[str]) -> None:
         self._map = p4.map_source(request.program)
         marked = p4.load_program(self._map.marked_program, request.entries, without=without)
         self.program = with_key_changes(marked, request.key_changes)
         self.names = SourceNames(self.program)
         self._nodes = {node.name: node for node in self.program.nodes()}
 
-    def steps(self, outcome: p4.Outcome, switches: Mapping[str, str]) -> Iterator[api.TraceStep]:
+    def steps(self, outcome: p4.PacketOutcome, switches: Mapping[str, str]) -> Iterator[api.TraceStep]:
         """Yield the trace steps of one pass. `switches` maps each of the segments' tables to its switch."""
         for state in outcome.states:
             if not p4.is_added(state):
@@ -34,7 +34,7 @@ class Narrator:
                 switch = switches.get(step.node) or switches.get(self.names.in_segments.get(step.node, ""))
                 yield told.model_copy(update={"switch": switch})
 
-    def why_dropped(self, outcome: p4.Outcome) -> str:
+    def why_dropped(self, outcome: p4.PacketOutcome) -> str:
         """Name the statement that last chose the port of a packet that is dropped."""
         last = outcome.trace[-1] if outcome.trace else None
         if last and last.node == p4.MULTICAST_GROUPS and last.values.get(p4.EGRESS_SPEC) == p4.DROP_PORT:
@@ -53,15 +53,15 @@ class Narrator:
         caller = self.names.of(step.node)
         return words if caller == statement.line else f"{words}, from {caller}"
 
-    def _parser_error(self, outcome: p4.Outcome) -> str | None:
+    def _parser_error(self, outcome: p4.PacketOutcome) -> str | None:
         codes = {name: self.program.error_code(name) for name in p4.CORE_ERRORS} | dict(self.program.errors)
         names = {code: name for name, code in codes.items()}
         name = names.get(outcome.parser_error, str(outcome.parser_error))
         return None if name == "NoError" else name
 
-    def _tell(self, step: p4.Step) -> api.TraceStep | None:
+    def _tell(self, step: p4.InterpreterStep) -> api.TraceStep | None:
         """Describe one step, or return None for a node that p4c or the loader has added."""
-        node, excerpt = self._nodes[step.node], self._map.nodes.get(step.node, p4.Excerpt())
+        node, excerpt = self._nodes[step.node], self._map.nodes.get(step.node, p4.SourceExcerpt())
         if isinstance(node, p4.Table) and node.fans_out:
             return _copies(node, step)
         if isinstance(node, p4.Table) and self.names.is_table(node.name):
@@ -75,7 +75,7 @@ class Narrator:
         text = excerpt.text or self.names.of(node.name)
         return api.TraceStep(kind="statement", source=excerpt.line, text=text)
 
-    def _lookup(self, table: p4.Table, step: p4.Step) -> api.Lookup:
+    def _lookup(self, table: p4.Table, step: p4.InterpreterStep) -> api.Lookup:
         parameters = [each.name for each in table.action(step.call.action).parameters] if step.call else []
         signature, entry = p4.signature_of(table, self.program), {}
         if step.entry:
@@ -92,7 +92,7 @@ class Narrator:
         )
 
 
-def _copies(table: p4.Table, step: p4.Step) -> api.TraceStep:
+def _copies(table: p4.Table, step: p4.InterpreterStep) -> api.TraceStep:
     kind = "multicast group" if table.name == p4.MULTICAST_GROUPS else "clone session"
     arguments: Sequence[int] = step.call.arguments if step.call else ()
     if arguments:

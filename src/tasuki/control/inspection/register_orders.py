@@ -16,7 +16,7 @@ Settled = defaultdict[str, set[int]]
 """By register, the settled orders that it has yet to hear of."""
 
 
-class Request:
+class RegisterRequest:
     """One try of a request. It has the same `name` in every try if it `is_repeatable`."""
 
     def __init__(self, name: str, settled: Settled, *, is_repeatable: bool) -> None:

@@ -20,7 +20,7 @@ from typing import TypeVar
 
 from tasuki import api
 from tasuki.control.callers import commit_guard
-from tasuki.control.inspection.register_orders import Request
+from tasuki.control.inspection.register_orders import RegisterRequest
 from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.stored_cells import cells_of_unused
 from tasuki.errors import ConflictError, NotFoundError, OvertakenError, UnavailableError
@@ -301,7 +301,11 @@ async def _next_page(leader: Leader, deployment: Deployment, register: Register,
 
 
 async def write_register(
-    leader: Leader, deployment: Deployment, build: Build, writes: Sequence[RegisterWrite], request: Request
+    leader: Leader,
+    deployment: Deployment,
+    build: Build,
+    writes: Sequence[RegisterWrite],
+    request: RegisterRequest,
 ) -> None:
     """Write to one register at its owner, as a packet would, once it serves in the form it has in `build`.
 
@@ -338,7 +342,7 @@ async def _write_slice(
     deployment: Deployment,
     register: Register,
     writes: Sequence[RegisterWrite],
-    request: Request,
+    request: RegisterRequest,
 ) -> None:
     piece: list[Fill] = []
     pieces_done = 0

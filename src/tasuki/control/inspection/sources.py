@@ -7,7 +7,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.control.leading.leader import Leader
 from tasuki.rollout import Deployment, State, version_key
-from tasuki.split import CarriedValue, Split, names_of_array_users, stable_names, tables_left_out
+from tasuki.split import Split, ValueOnCut, names_of_array_users, stable_names, tables_left_out
 
 _REPLICATION = {
     p4.MULTICAST_GROUPS: "multicast groups",
@@ -78,7 +78,7 @@ class SourceNames:
             segments.append(replace(segment, tables=tables, registers=registers, carried=carried))
         return replace(split, segments=tuple(segments))
 
-    def _value(self, value: CarriedValue) -> CarriedValue:
+    def _value(self, value: ValueOnCut) -> ValueOnCut:
         writers = tuple(dict.fromkeys(map(self.of, value.writers)))
         readers = tuple(dict.fromkeys(map(self.of, value.readers)))
         return replace(value, name=self.in_text(value.name), writers=writers, readers=readers)

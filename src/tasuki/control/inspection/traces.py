@@ -25,11 +25,11 @@ from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
 from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.stored_cells import cells_of_unused
-from tasuki.entries import View
+from tasuki.entries import ContentsView
 from tasuki.entries.excerpts import Excerpt, Lookup
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Port
-from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
+from tasuki.forwarding import DeclaredShape, Deliver, Ingress, NextHop, Page, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.forwarding.packets import drop_after_segment
 from tasuki.program_clock import PROGRAM_CLOCK
@@ -43,7 +43,7 @@ MOST_COPIES = 64
 """How many copies of one packet are searched for a copy that the program does not drop."""
 _MOST_ROUNDS = 64
 
-_EntriesOf = Callable[[Release], Awaitable[View]]
+_EntriesOf = Callable[[Release], Awaitable[ContentsView]]
 
 
 class PagedCells(dict[int, int]):
@@ -54,7 +54,7 @@ class PagedCells(dict[int, int]):
     A meter's buckets hold times. They are moved by `lag_us`, from their owner's clock to the trace's.
     """
 
-    def __init__(self, pages: list[Page], shape: Shape, lag_us: int = 0) -> None:
+    def __init__(self, pages: list[Page], shape: DeclaredShape, lag_us: int = 0) -> None:
         super().__init__()
         self.pages = pages
         self._shape = shape
@@ -83,7 +83,7 @@ class PagedCells(dict[int, int]):
 
 
 @dataclass(frozen=True, slots=True)
-class Snapshot:
+class TraceInputs:
     """Everything that decides a packet's path. Without `document`, only the route can be traced."""
 
     name: str
@@ -91,7 +91,7 @@ class Snapshot:
     document: bytes | None
     generation: Generation
     split: Split
-    entries: View
+    entries: ContentsView
     registers: dict[str, PagedCells]
     down: frozenset[str]
     tenant_mtu_bytes: int
@@ -100,9 +100,9 @@ class Snapshot:
     heritage: Heritage = field(default_factory=Heritage)
     heritage_blobs: Mapping[str, bytes] = field(default_factory=dict)
 
-    def new_state(self) -> p4.State:
+    def new_state(self) -> p4.ArrayState:
         """Return the registers for one packet to change."""
-        return p4.State(dict(copy.deepcopy(self.registers)))
+        return p4.ArrayState(dict(copy.deepcopy(self.registers)))
 
 
 async def trace(
@@ -116,19 +116,19 @@ async def trace(
 async def answer_from_snapshot(
     leader: Leader,
     deployment: Deployment,
-    work: Callable[[Snapshot], api.Document],
+    work: Callable[[TraceInputs], api.Document],
     tenant: str | None,
     *,
     port: int | None = None,
 ) -> bytes:
     """Have a worker run a few packets, with only the rows that they meet. Return its answer as JSON."""
     with contextlib.ExitStack() as views:
-        taken: list[tuple[Excerpt, View, Callable[[str, bytes], int]]] = []
+        taken: list[tuple[Excerpt, ContentsView, Callable[[str, bytes], int]]] = []
 
-        def pick(view: View) -> tuple[Excerpt, View]:
+        def pick(view: ContentsView) -> tuple[Excerpt, ContentsView]:
             return Excerpt(view), views.enter_context(contextlib.closing(view.fixed()))
 
-        async def take_excerpt(release: Release) -> View:
+        async def take_excerpt(release: Release) -> ContentsView:
             excerpt, whole = (await leader.entries.read(deployment.name, pick, of=release)).found
             shard_of = await leader.entries.shard_finder(deployment, release, excerpt)
             taken.append((excerpt, whole, shard_of))
@@ -145,7 +145,7 @@ async def answer_from_snapshot(
 
 
 def _answer_or_ask(
-    work: Callable[[Snapshot], api.Document], snapshot: Snapshot, excerpt: Excerpt
+    work: Callable[[TraceInputs], api.Document], snapshot: TraceInputs, excerpt: Excerpt
 ) -> bytes | set[Lookup]:
     answer = answers.encoded(partial(work, snapshot))
     return excerpt.unanswered or answer
@@ -169,7 +169,7 @@ def port_of(situation: Situation, deployment: Deployment, number: int) -> Port:
 
 async def snapshot_of(
     leader: Leader, deployment: Deployment, *, port: int | None = None, entries_of: _EntriesOf | None = None
-) -> Snapshot:
+) -> TraceInputs:
     """Take a snapshot of the serving version. Retry if another version replaces it meanwhile.
 
     Without `entries_of` it has all that another version could take over, even what no packet meets now.
@@ -187,7 +187,7 @@ async def snapshot_of(
 
 async def _take_snapshot(
     leader: Leader, situation: Situation, deployment: Deployment, entries_of: _EntriesOf | None
-) -> Snapshot:
+) -> TraceInputs:
     snapshot = await snapshot_without_registers(leader, situation, deployment, entries_of)
     _, release = serving(situation, deployment)
     registers: dict[str, PagedCells] = {}
@@ -208,8 +208,8 @@ async def _take_snapshot(
 
 
 async def _with_heritage(
-    leader: Leader, deployment: Deployment, release: Release, snapshot: Snapshot
-) -> Snapshot:
+    leader: Leader, deployment: Deployment, release: Release, snapshot: TraceInputs
+) -> TraceInputs:
     """Add a release's presets to a snapshot, and the cells of the registers that it only declares."""
     heritage, blobs, registers = Heritage.of(release.build), {}, {}
     for name in heritage.blobs:
@@ -229,17 +229,17 @@ async def _with_heritage(
 
 async def snapshot_without_registers(
     leader: Leader, situation: Situation, deployment: Deployment, entries_of: _EntriesOf | None = None
-) -> Snapshot:
+) -> TraceInputs:
     """Take a snapshot with a copy of all entries, or with the entries that `entries_of` returns."""
 
-    async def copy_all(release: Release) -> View:
-        return (await leader.entries.read(deployment.name, View.copy, of=release)).found
+    async def copy_all(release: Release) -> ContentsView:
+        return (await leader.entries.read(deployment.name, ContentsView.copy, of=release)).found
 
     current, release = serving(situation, deployment)
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)
         document = await document_of(leader, situation.state, deployment, release.version)
-    return Snapshot(
+    return TraceInputs(
         deployment.name,
         release.version,
         document,
@@ -252,7 +252,7 @@ async def snapshot_without_registers(
     )
 
 
-def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
+def follow(snapshot: TraceInputs, port: int, frame: bytes) -> api.Trace:
     """Trace a packet through the segments, and then through the source. It runs in a worker."""
     if snapshot.document is None:
         return _Walker(snapshot).route(port, frame)
@@ -307,7 +307,7 @@ def narrated(
 class _Walker:
     """Takes the steps of `forwarding.packets`, with the reference interpreter for the segments."""
 
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: TraceInputs) -> None:
         self._snapshot = snapshot
         state, sharding, view = snapshot.new_state(), snapshot.split.sharding, snapshot.entries
         programs = [p4.load_segment(segment.program) for segment in snapshot.split.segments]
@@ -335,7 +335,7 @@ class _Walker:
                 passes[-1] |= dict.fromkeys(self._looked_up[number, hop.node], hop.node)
         return passes
 
-    def _walk(self, at: Hop | None, frame: bytes, before: tuple[api.Hop, ...]) -> Iterator[api.Trace]:
+    def _walk(self, at: NextHop | None, frame: bytes, before: tuple[api.Hop, ...]) -> Iterator[api.Trace]:
         """Yield how each copy ends, for a packet that has come as far as `at`."""
         if at is None:
             yield self._ending(before, "no_path")
@@ -365,7 +365,7 @@ class _Walker:
                 yield from self._leave(at, 0, frame, hops)
 
     def _leave(
-        self, at: Hop, group: int | None, frame: bytes, hops: tuple[api.Hop, ...]
+        self, at: NextHop, group: int | None, frame: bytes, hops: tuple[api.Hop, ...]
     ) -> Iterator[api.Trace]:
         entry = self._snapshot.generation.routing.entries[at.node][at.entry]
         if drop := drop_after_segment(group, frame, entry.groups):
@@ -380,7 +380,7 @@ class _Walker:
             version=snapshot.version, generation=snapshot.generation.number, hops=hops, drop=drop
         )
 
-    def _after_segment(self, hop: api.Hop, index: int, outcome: p4.Outcome) -> api.Hop:
+    def _after_segment(self, hop: api.Hop, index: int, outcome: p4.PacketOutcome) -> api.Hop:
         carried = outcome.frame[: self._snapshot.split.segments[index].carried_bytes]
         values = {} if outcome.dropped else self._handed_on(index, outcome.frame)
         return hop.model_copy(update={"segment": index, "carried": carried.hex(), "values": values})
@@ -407,9 +407,9 @@ def most_passes(generation: Generation) -> int:
     return earlier_passes + 1
 
 
-def _entrance(generation: Generation, port: int) -> Hop | None:
+def _entrance(generation: Generation, port: int) -> NextHop | None:
     for node, entries in generation.routing.entries.items():
         for index, entry in enumerate(entries):
             if isinstance(entry.action, Ingress) and entry.action.port == port:
-                return Hop(node, index)
+                return NextHop(node, index)
     return None

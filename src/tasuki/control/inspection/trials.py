@@ -12,13 +12,13 @@ import msgspec
 
 from tasuki import api, trial
 from tasuki.control.inspection import answers, candidates
-from tasuki.control.inspection.candidates import Candidate
+from tasuki.control.inspection.candidates import CandidateVersion
 from tasuki.control.inspection.drops import sample_at, sampling_turn
 from tasuki.control.inspection.sources import document_of
-from tasuki.control.inspection.traces import Snapshot, serving, snapshot_of, snapshot_without_registers
-from tasuki.control.leading.documents import Document
+from tasuki.control.inspection.traces import TraceInputs, serving, snapshot_of, snapshot_without_registers
+from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
-from tasuki.entries import View
+from tasuki.entries import ContentsView
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding.sampling import SegmentRun
@@ -38,14 +38,16 @@ class Sampling(NamedTuple):
     longest_s: float
 
 
-async def _candidate(leader: Leader, document: Document) -> Candidate:
+async def _candidate(leader: Leader, document: EditDocument) -> CandidateVersion:
     """Merged rows share items with the present entries, so they are copied while no write is half made."""
     merged, name = document.merged_rows, document.request.name
     rows = (await leader.entries.read(name, lambda _: merged.copy())).found if merged else None
-    return Candidate(document.request, rows, document.meter_rates)
+    return CandidateVersion(document.request, rows, document.meter_rates)
 
 
-async def run_tests(leader: Leader, tests: bytes, tenant: str | None, document: Document) -> Refusal | None:
+async def run_tests(
+    leader: Leader, tests: bytes, tenant: str | None, document: EditDocument
+) -> Refusal | None:
     """Refuse a document that fails one of its tests, with the entries that it would start from."""
     candidate = await _candidate(leader, document)
     failures = await leader.workers.run(partial(candidates.failed_tests, candidate, tests), tenant)
@@ -60,7 +62,7 @@ async def run_tests(leader: Leader, tests: bytes, tenant: str | None, document: 
 
 
 async def replay(
-    leader: Leader, deployment: Deployment, sampling: Sampling, tenant: str | None, document: Document
+    leader: Leader, deployment: Deployment, sampling: Sampling, tenant: str | None, document: EditDocument
 ) -> tuple[api.Replay, trial.Sample]:
     """Run the serving version and a document on the next packets that enter."""
     live = await snapshot_of(leader, deployment)
@@ -81,7 +83,7 @@ async def take_sample(
 
 
 async def replay_sample(
-    leader: Leader, live: Snapshot, sample: trial.Sample, tenant: str | None, document: Document
+    leader: Leader, live: TraceInputs, sample: trial.Sample, tenant: str | None, document: EditDocument
 ) -> api.Replay:
     sample = replace(sample, began_us=live.now_us)
     replaying = partial(
@@ -134,7 +136,11 @@ def _entered(encoded: Mapping[str, bytes], most: int, room_bytes: int) -> list[t
 
 
 async def trace_document(
-    leader: Leader, known: Deployment | None, document: Document, packet: api.TraceRequest, tenant: str | None
+    leader: Leader,
+    known: Deployment | None,
+    document: EditDocument,
+    packet: api.TraceRequest,
+    tenant: str | None,
 ) -> bytes:
     """Trace a document that has not been submitted, and return an `api.Trace` as JSON."""
     candidate = await _candidate(leader, document)
@@ -150,7 +156,7 @@ async def trace_waiting(
     name, number = deployment.name, release.version
     if (document := await document_of(leader, leader.state, deployment, number)) is None:
         raise NotFoundError(f"{name} no longer keeps version {number}.")
-    entries = (await leader.entries.read(name, View.copy, of=release)).found
+    entries = (await leader.entries.read(name, ContentsView.copy, of=release)).found
     live = await _live(leader, deployment)
     if live and live.heritage.counter_epoch != release.build.counter_epoch:  # The version clears the arrays.
         live = replace(live, registers={}, heritage=Heritage())
@@ -164,7 +170,7 @@ async def trace_waiting(
     return await leader.workers.run(partial(answers.encoded, tracing), tenant)
 
 
-async def _live(leader: Leader, deployment: Deployment) -> Snapshot | None:
+async def _live(leader: Leader, deployment: Deployment) -> TraceInputs | None:
     """Take a snapshot of the serving version, or return None if no version serves."""
     with contextlib.suppress(ConflictError):
         return await snapshot_of(leader, deployment)

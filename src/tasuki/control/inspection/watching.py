@@ -14,12 +14,12 @@ from dataclasses import replace
 from tasuki import api, trial
 from tasuki.control.inspection.traces import snapshot_of
 from tasuki.control.inspection.trials import Sampling, read_verdicts, replay_sample, take_sample
-from tasuki.control.leading.documents import Document
+from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
 from tasuki.errors import ConflictError, UnavailableError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Deployment
-from tasuki.rollout.model.guards import Guard, GuardTally
+from tasuki.rollout.model.guards import GuardRecord, WatchedCounts
 
 BASELINE_S = 2.0
 _SAMPLING = Sampling(2000, BASELINE_S)
@@ -30,10 +30,10 @@ _LONGEST_BLINDNESS_S = 60.0
 
 async def measure_before(
     leader: Leader, deployment: Deployment, totals: Counter[str], tenant: str | None
-) -> tuple[GuardTally, trial.Sample]:
+) -> tuple[WatchedCounts, trial.Sample]:
     """Watch the version that serves, and sample its packets. If none comes, the `totals` stand in."""
 
-    async def watch_the_latest() -> GuardTally:
+    async def watch_the_latest() -> WatchedCounts:
         async with contextlib.aclosing(_tallies(leader, deployment, BASELINE_S)) as tallies:
             async for _, tally in tallies:
                 if tally.watched_s >= BASELINE_S:
@@ -50,17 +50,17 @@ async def measure_before(
         watching.cancel()
     if not tally.packets:
         dropped = sum(totals[reason] for reason in api.OWN_DROPS)
-        tally = GuardTally(0.0, totals["entered"] + totals["replicated"], dropped)
+        tally = WatchedCounts(0.0, totals["entered"] + totals["replicated"], dropped)
     return tally, sample
 
 
 async def refusal_for_checksums(
     leader: Leader,
     known: Deployment,
-    guard: Guard,
+    guard: GuardRecord,
     sample: trial.Sample,
     tenant: str | None,
-    document: Document,
+    document: EditDocument,
 ) -> Refusal | None:
     """A host discards a packet with a wrong checksum, and no count shows that. So it is found beforehand."""
     if not sample.packets:
@@ -79,7 +79,7 @@ async def refusal_for_checksums(
     return Refusal((Reason("broken_checksums", message, remedy=remedy),))
 
 
-async def watch(leader: Leader, deployment: Deployment, number: int, guard: Guard) -> Guard:
+async def watch(leader: Leader, deployment: Deployment, number: int, guard: GuardRecord) -> GuardRecord:
     """Watch a version that is live, and return its guard with the verdict."""
     async with contextlib.aclosing(_tallies(leader, deployment, guard.watch_s)) as tallies:
         async for version, tally in tallies:
@@ -102,9 +102,9 @@ async def watch(leader: Leader, deployment: Deployment, number: int, guard: Guar
 
 async def _tallies(
     leader: Leader, deployment: Deployment, for_s: float
-) -> AsyncGenerator[tuple[int, GuardTally], None]:
+) -> AsyncGenerator[tuple[int, WatchedCounts], None]:
     """Yield the version that serves, and what it has done so far, until it has been blind for too long."""
-    tallies: dict[int, GuardTally] = {}
+    tallies: dict[int, WatchedCounts] = {}
     last, last_s, deadline_s = None, 0.0, time.monotonic() + for_s + _LONGEST_BLINDNESS_S
     while time.monotonic() < deadline_s and leader.state.named(deployment.name):
         try:
@@ -112,9 +112,9 @@ async def _tallies(
         except ConflictError:  # The cluster is stopped.
             now, now_s = None, 0.0
         if now and now.version:
-            tally = tallies.get(now.version, GuardTally())
+            tally = tallies.get(now.version, WatchedCounts())
             if last and _are_comparable(last, now):
-                tally = tallies[now.version] = GuardTally(
+                tally = tallies[now.version] = WatchedCounts(
                     tally.watched_s + now_s - last_s,
                     tally.packets + now.packets - last.packets,
                     tally.dropped + now.dropped - last.dropped,

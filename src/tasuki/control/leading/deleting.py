@@ -16,7 +16,7 @@ from tasuki.control.persistence.store_room import require_room, room_for_deleted
 from tasuki.digests import digest
 from tasuki.entries.items import encode
 from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableError
-from tasuki.rollout import Caller, Deployment, Situation, State, version_key
+from tasuki.rollout import Deployment, Requester, Situation, State, version_key
 from tasuki.rollout.model.deployment_records import Deleted, Remains
 from tasuki.rollout.model.heritage import HeritageChangedError
 from tasuki.rollout.wishes import intent, trash
@@ -26,7 +26,7 @@ _LOOK_FOR_EXPIRED_EVERY_S = 60.0
 Change = Callable[[Callable[[Situation], State]], Awaitable[State]]
 
 
-async def delete(leader: Leader, name: str, caller: Caller, change: Change) -> None:
+async def delete(leader: Leader, name: str, caller: Requester, change: Change) -> None:
     while deployment := leader.state.named(name):
         async with leader.entries.being_deleted(deployment):
             with contextlib.suppress(HeritageChangedError):

@@ -10,14 +10,14 @@ from typing import cast
 
 from tasuki.control.compiling.builds import TargetCompiler, blobs_needed, compile_version, same_entries
 from tasuki.control.compiling.head_start import begin_compiling
-from tasuki.control.compiling.request import Request, read_request, read_sent_request
+from tasuki.control.compiling.request import ParsedRequest, read_request, read_sent_request
 from tasuki.control.leading.repeats import Compilations
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.control.persistence.store_room import require_room_for_version
 from tasuki.control.pool.worker import send_interim
 from tasuki.control.pool.workers import HeadStart, Workers
-from tasuki.entries import View
-from tasuki.entries.large_files import Stored
+from tasuki.entries import ContentsView
+from tasuki.entries.large_files import StoredDocument
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import (
@@ -27,12 +27,12 @@ from tasuki.rollout import (
     Draft,
     State,
 )
-from tasuki.store import Term
-from tasuki.writes import Kept
+from tasuki.store import LeaderTerm
+from tasuki.writes import KeptEntries
 
 
 @dataclass(frozen=True, slots=True)
-class Document:
+class EditDocument:
     """A deployment's body as it was sent, and as a worker has parsed it.
 
     It may have entries that it keeps, and how many written rows its own must fit beside in some tables.
@@ -45,15 +45,15 @@ class Document:
     """
 
     body: bytes
-    request: Request
-    kept: Kept | None = None
+    request: ParsedRequest
+    kept: KeptEntries | None = None
     written_rows: Mapping[str, int] | None = None
     meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None
     ended_rows: tuple[Reason, ...] = ()
-    merged_rows: View | None = None
+    merged_rows: ContentsView | None = None
     blobs: Mapping[str, bytes] = field(default_factory=dict)
-    revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
-    trial: "Callable[[Document], Awaitable[object]] | None" = None
+    revise: "Callable[[EditDocument, Compiled], Awaitable[EditDocument | None]] | None" = None
+    trial: "Callable[[EditDocument], Awaitable[object]] | None" = None
     head_start: HeadStart | None = None
 
 
@@ -61,19 +61,19 @@ class Document:
 class Documents:
     """For one leader's term. `state` gives the state in force."""
 
-    term: Term
+    term: LeaderTerm
     blobs: Blobs
     workers: Workers
     target_compiler: TargetCompiler
     state: Callable[[], State]
 
-    async def read(self, name: str, body: bytes, tenant: str | None) -> Document:
+    async def read(self, name: str, body: bytes, tenant: str | None) -> EditDocument:
         """Parse a deployment's document in a worker, where it can harm only its sender's share."""
         return await self._document(body, await self.workers.run(partial(read_request, name, body), tenant))
 
     async def read_sent(
-        self, name: str, sent: bytes | Path, tenant: str | None, earlier: Stored | None = None
-    ) -> Document:
+        self, name: str, sent: bytes | Path, tenant: str | None, earlier: StoredDocument | None = None
+    ) -> EditDocument:
         """Parse a document that a user has just sent. It may have more forms than a stored one."""
         known = self.state().named(name)
         known = known if known and tenant in (None, known.tenant) else None
@@ -91,17 +91,21 @@ class Documents:
         job = partial(begin_compiling, known.name, sent, builds[-1].source, last_split)
         return self.workers.head_start(job, tenant, known.id)
 
-    async def read_amended(self, original: Document, body: bytes, tenant: str | None) -> Document:
+    async def read_amended(self, original: EditDocument, body: bytes, tenant: str | None) -> EditDocument:
         """Parse a document that has the rows of the `original`. The store may not have the rows yet."""
         request = await self.workers.run(partial(read_request, original.request.name, body), tenant)
         return await self._document(body, replace(request, row_texts=original.request.row_texts))
 
-    async def _document(self, body: bytes, request: Request) -> Document:
+    async def _document(self, body: bytes, request: ParsedRequest) -> EditDocument:
         texts = {name: held or await self.blobs.get(name) for name, held in request.row_texts.items()}
-        return Document(body, replace(request, row_texts=texts), blobs=texts)
+        return EditDocument(body, replace(request, row_texts=texts), blobs=texts)
 
     async def compile(
-        self, job: CompileJob, document: Document | None, tenant: str | None, done: Compilations | None = None
+        self,
+        job: CompileJob,
+        document: EditDocument | None,
+        tenant: str | None,
+        done: Compilations | None = None,
     ) -> Compiled | Draft | Refusal:
         """Carry out a job for a submitted `document`, or else for the stored one that the job names."""
         if document and document.request.digest != job.document:

@@ -5,7 +5,7 @@ from functools import partial
 
 from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.compiling.orphans import meaning_lost
-from tasuki.control.leading.documents import Document
+from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import in_steps
 from tasuki.entries import Catalog
@@ -38,7 +38,7 @@ class Files:
         except (NotFoundError, InputError, UnsupportedError):
             return await self.leader.entries.base(self.deployment, version)
 
-    async def stale_rows(self, version: Version, document: Document) -> tuple[Reason, ...]:
+    async def stale_rows(self, version: Version, document: EditDocument) -> tuple[Reason, ...]:
         """Give a reason for each table whose rows a document leaves as a version's file had them, retyped."""
         last_file = await self.stored(version.file, version.number)
         file = await self.given_by(document.body, *document.request.row_texts.values())

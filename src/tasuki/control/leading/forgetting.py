@@ -24,7 +24,7 @@ from functools import partial
 from tasuki import p4
 from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import Pace
-from tasuki.entries import Kind, Space, View, items
+from tasuki.entries import ContentsView, ItemKind, Space, items
 from tasuki.errors import TasukiError
 from tasuki.forwarding.epochs import epoch_and_counter
 from tasuki.p4.limits import MAX_SIZE
@@ -77,8 +77,8 @@ async def _sweep_while_it_pays(leader: Leader, deployment: Deployment, cell_coun
                 row_count = sum(await leader.entries.read_each(deployment, _count_rows))
 
 
-def _count_rows(view: View) -> int:
-    return sum(view.count(Space(Kind.ROW, table)) for table in view.schema.direct_counters)
+def _count_rows(view: ContentsView) -> int:
+    return sum(view.count(Space(ItemKind.ROW, table)) for table in view.schema.direct_counters)
 
 
 async def sweep(leader: Leader, deployment: Deployment) -> int:
@@ -127,12 +127,12 @@ class _Rows:
                     self._cells[counter].add(items.state_id(key, table))
                     await self._pace.step()
 
-    def _new_keys(self, view: View) -> list[tuple[str, p4.TableSignature, set[bytes]]]:
+    def _new_keys(self, view: ContentsView) -> list[tuple[str, p4.TableSignature, set[bytes]]]:
         found = []
         for name, counter in view.schema.direct_counters.items():
             table = view.schema.tables[name]
             known = self._keys[counter, table.keys, table.key_changes]
-            new = set(itertools.filterfalse(known.__contains__, view.items_in(Space(Kind.ROW, name))))
+            new = set(itertools.filterfalse(known.__contains__, view.items_in(Space(ItemKind.ROW, name))))
             known.update(new)
             found.append((counter, table, new))
         return found

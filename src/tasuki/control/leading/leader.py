@@ -20,9 +20,9 @@ from tasuki.control import pacing
 from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.leading.churn import Churn
-from tasuki.control.leading.documents import Document, Documents
+from tasuki.control.leading.documents import Documents, EditDocument
 from tasuki.control.leading.repeats import Compilations, KeptCompilations
-from tasuki.control.leading.slices import Slices
+from tasuki.control.leading.slices import TimeSlices
 from tasuki.control.leading.timings import EditTimings
 from tasuki.control.leading.watches import Watches
 from tasuki.control.persistence import ledger
@@ -31,7 +31,7 @@ from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants.auditing import WriteAudit
-from tasuki.control.tenants.entries import Entries
+from tasuki.control.tenants.entries import LiveEntries
 from tasuki.control.tenants.saving import Checkpoints, read_cells
 from tasuki.control.tenants.stored_queues import StoredQueues
 from tasuki.errors import DeposedError, TooLateError, UnavailableError
@@ -60,7 +60,7 @@ from tasuki.rollout import (
 from tasuki.rollout.counts import packet_outs
 from tasuki.rollout.focus import changing, nodes_at_rest
 from tasuki.rollout.view.route_jobs import Routings
-from tasuki.store import Term
+from tasuki.store import LeaderTerm
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 
 SLOW_STEP_S = 0.5
@@ -87,7 +87,7 @@ class _Ticket:
 
     outcomes: asyncio.Queue[object] = field(default_factory=asyncio.Queue)
     """For a request's own task: any `MergeJob`s, and then the answer."""
-    document: Document | None = None
+    document: EditDocument | None = None
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     solving: asyncio.Task[None] | None = None
     compilations: Compilations = field(default_factory=Compilations)
@@ -98,7 +98,7 @@ class Leader:
 
     def __init__(
         self,
-        term: Term,
+        term: LeaderTerm,
         network: Network,
         settings: OrchestratorSettings,
         workers: Workers,
@@ -153,7 +153,7 @@ class Leader:
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
-        self._slices = Slices()
+        self._slices = TimeSlices()
         self._routing_here = {is_ordered: asyncio.Lock() for is_ordered in (False, True)}
         self._tickets: dict[int, _Ticket] = {}
         self._ticket_numbers = itertools.count(1)
@@ -166,7 +166,7 @@ class Leader:
         self._abandoned_edits: dict[str, asyncio.Task[Any]] = {}
         self.write_audit = WriteAudit(self.change)
         self._for_repeats = KeptCompilations(self._reconciler.policy.repeat_within_s)
-        self.entries: Entries = Entries(
+        self.entries: LiveEntries = LiveEntries(
             term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
         )
 
@@ -236,7 +236,7 @@ class Leader:
     async def admit(
         self,
         request: reconciler.Submit | reconciler.DryRun,
-        merge: Callable[[MergeJob], Awaitable[tuple[object, Document]]],
+        merge: Callable[[MergeJob], Awaitable[tuple[object, EditDocument]]],
     ) -> Any:
         """Return the answer to a version, and `merge` for it meanwhile. A caller who gives up withdraws it.
 
@@ -326,7 +326,7 @@ class Leader:
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Return once the decided state is durable."""
-        decision: Decision = await self.ask(reconciler.Change(decide))
+        decision: Decision = await self.ask(reconciler.ChangeIntent(decide))
         return decision
 
     # The loop
@@ -528,7 +528,7 @@ class Leader:
             await self.blobs.sweep(lambda: self.state)
 
 
-def _edit_of(document: Document) -> tuple[str, str]:
+def _edit_of(document: EditDocument) -> tuple[str, str]:
     return document.request.name, document.request.digest
 
 

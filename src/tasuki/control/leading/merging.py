@@ -24,16 +24,16 @@ from tasuki.control.compiling.key_changes import (
 from tasuki.control.compiling.meanings import LostMeanings, exchanged_strings, keep_names, lost_meanings
 from tasuki.control.compiling.orphans import meaning_lost, orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
-from tasuki.control.leading.documents import Document
+from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.files import Files
 from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
-from tasuki.entries import Catalog, Schema, Space, View
+from tasuki.entries import Catalog, ContentsView, Schema, Space
 from tasuki.entries.comparing import Differences
 from tasuki.entries.drift import Drift, drift_from
-from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
 from tasuki.entries.merging import ranks_in, writes_in
@@ -46,20 +46,20 @@ from tasuki.rollout.model import history
 from tasuki.rollout.model.deployment_records import EntriesChange, KeptFiles, Version
 from tasuki.rollout.model.heritage import Heritage
 from tasuki.split import tables_left_out
-from tasuki.writes import Kept
+from tasuki.writes import KeptEntries
 
 _MODES = {None: Mode.MERGE, True: Mode.KEEP, False: Mode.REPLACE}
 """By a document's `keep_entries`."""
 
 
 @dataclass(frozen=True, slots=True)
-class Outcome:
+class MergeOutcome:
     """The document to split, and how many written rows are discarded, by their table.
 
     Only a dry run works out the `drift` that the version would start with.
     """
 
-    document: Document
+    document: EditDocument
     change: EntriesChange
     discarded: Mapping[str, int] = field(default_factory=dict)
     drift: Drift = field(default_factory=dict)
@@ -72,11 +72,11 @@ class Merging:
     leader: Leader
     known: Deployment
     submission: Submission
-    document: Document
+    document: EditDocument
     heritage: Heritage
     dry: bool
 
-    async def run(self) -> Outcome | Refusal:
+    async def run(self) -> MergeOutcome | Refusal:
         file = self._file()
         undone = self._set_aside_after(self.submission.restores or self._origin, through=self._origin)
         is_plain = await self._hold_writes_unless_kept(file, undone)
@@ -94,7 +94,7 @@ class Merging:
             return Refusal((Reason("unsupported", str(error)),))
         if merging and not self.submission.clears_arrays:
             orphans += tuple(doubted_counts(merging[0]))
-        outcome = Outcome(document, EntriesChange(file, orphaned_rows=orphans), discarded)
+        outcome = MergeOutcome(document, EntriesChange(file, orphaned_rows=orphans), discarded)
         if merging and not is_plain:
             if misfits := merging[0].misfits:
                 return Refusal(tuple(map(_reason, misfits)))
@@ -119,7 +119,9 @@ class Merging:
             entries.release_writes(self.known)
         return is_plain
 
-    async def _with_merged_rows(self, outcome: Outcome, merged: Merged, kept: Kept | None) -> Outcome:
+    async def _with_merged_rows(
+        self, outcome: MergeOutcome, merged: Merged, kept: KeptEntries | None
+    ) -> MergeOutcome:
         document, change, drift = outcome.document, outcome.change, outcome.drift
         blob = encode(merged.set_aside) if not merged.set_aside.is_empty and not self.dry else b""
         change = replace(
@@ -136,10 +138,10 @@ class Merging:
         blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
         document = replace(document, kept=kept, blobs=blobs, revise=revise)
         if kept:
-            document = replace(document, merged_rows=View(merged.catalog.schema, merged.result))
-        return Outcome(document, change, Counter(outcome.discarded) + merged.discarded, drift)
+            document = replace(document, merged_rows=ContentsView(merged.catalog.schema, merged.result))
+        return MergeOutcome(document, change, Counter(outcome.discarded) + merged.discarded, drift)
 
-    def _with_losses(self, outcome: Outcome, lost: LostMeanings) -> EntriesChange:
+    def _with_losses(self, outcome: MergeOutcome, lost: LostMeanings) -> EntriesChange:
         """Record what becomes of the writes to the version that serves."""
         change, waiting, keeps = outcome.change, self._waiting_origin, self._mode is not Mode.REPLACE
         has_serving_writes = waiting is None or waiting.carries_writes
@@ -154,7 +156,7 @@ class Merging:
             strands_writes=keeps and strands_writes,
         )
 
-    async def _ready_to_split(self, outcome: Outcome) -> Outcome:
+    async def _ready_to_split(self, outcome: MergeOutcome) -> MergeOutcome:
         """Add what the compiler needs of the present entries, and the blobs that the version names."""
         document, change = outcome.document, outcome.change
         if document.kept is None:
@@ -199,8 +201,8 @@ class Merging:
         return await in_steps(drift_from(merged.given, merged.catalog, merged.result, written))
 
     async def _merged_with_state(
-        self, document: Document, file: str, undone: list[str], *, is_plain: bool
-    ) -> tuple[Document, tuple[Merged, Kept | None] | None]:
+        self, document: EditDocument, file: str, undone: list[str], *, is_plain: bool
+    ) -> tuple[EditDocument, tuple[Merged, KeptEntries | None] | None]:
         """Merge an edit that changes keys, under `key_changes` by which each row keeps its state.
 
         If they have to be corrected, writes wait until the rows have been merged under the corrected ones.
@@ -226,8 +228,8 @@ class Merging:
         return document, None
 
     async def _merged(
-        self, document: Document, file: str, undone: list[str], *, is_plain: bool = False
-    ) -> tuple[Merged, Kept | None] | None:
+        self, document: EditDocument, file: str, undone: list[str], *, is_plain: bool = False
+    ) -> tuple[Merged, KeptEntries | None] | None:
         """Return None if the present entries are damaged, and are to be replaced anyway."""
         try:
             edit = await self._edit(document, file, undone)
@@ -317,7 +319,7 @@ class Merging:
     def _set_aside_after(self, number: int, *, through: int) -> list[str]:
         return history.set_aside_after(self.leader.state, self.known.id, number, through=through)
 
-    async def _with_settings_kept(self) -> tuple[Document, Counter[str], tuple[Reason, ...]]:
+    async def _with_settings_kept(self) -> tuple[EditDocument, Counter[str], tuple[Reason, ...]]:
         """Add the settings that the document keeps. Count the value sets that go, and name the orphaned."""
         leader, document, latest_body = self.leader, self.document, None
         discarded, orphaned = Counter[str](), list[Reason]()
@@ -340,7 +342,7 @@ class Merging:
             orphaned += (meaning_lost("The members of value set", *each) for each in kept.lost.items())
         return document, discarded, tuple(dict.fromkeys(orphaned))
 
-    async def _lost_meanings(self, document: Document) -> LostMeanings:
+    async def _lost_meanings(self, document: EditDocument) -> LostMeanings:
         """Compare the types of cells, counts and the file's rows with those of the version that serves."""
         if (serving := self._serving_release) is None:
             return LostMeanings()
@@ -361,14 +363,14 @@ class Merging:
                 return replace(lost, reasons=lost.reasons + stale)
         return lost
 
-    async def _with_names_kept(self, document: Document) -> Document:
+    async def _with_names_kept(self, document: EditDocument) -> EditDocument:
         if document.request.kept_names == self.known.kept_names:
             return document
         keeping = partial(keep_names, document.body, self.known.kept_names)
         body = await self.leader.workers.run(keeping, self._tenant)
         return await self.leader.documents.read_amended(document, body, self._tenant)
 
-    async def _with_strings_compared(self, change: EntriesChange, document: Document) -> EntriesChange:
+    async def _with_strings_compared(self, change: EntriesChange, document: EditDocument) -> EntriesChange:
         """Add the fields whose numbers would stand for other strings to the losses."""
         state, known = self.leader.state, self.known
         numbers, types = state.strings.get(known.id, {}), state.string_types.get(known.id, {})
@@ -386,7 +388,7 @@ class Merging:
     async def _body_of(self, number: int) -> bytes:
         return await self.leader.blobs.get(self._version(number).document)
 
-    async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
+    async def _with_key_changes(self, document: EditDocument) -> tuple[EditDocument, bool]:
         """Add the document's `key_changes`, and say whether they differ from the latest version's."""
         leader, name = self.leader, self.known.name
         origin = leader.entries.release_to_edit(self.known, self._origin)
@@ -402,7 +404,7 @@ class Merging:
             document, body, self._tenant
         ) if body else document, is_rekeyed
 
-    async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
+    async def _edit(self, document: EditDocument, file: str, undone: list[str]) -> EntriesEdit:
         blobs, latest = self.leader.blobs, self._version(self._origin)
         has_its_own = file == self._own_file
         kept, last_kept = self.heritage.restored_files, self.heritage.kept_files
@@ -418,7 +420,7 @@ class Merging:
         passed_over = self._set_aside_after(following, through=self.known.version)
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
-        edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved)
+        edit = EntriesEdit(self._mode, given, next_file, files[latest.file], set_aside, saved)
         if self._stranded_in and latest.set_aside and not self.heritage.is_held:
             with contextlib.suppress(NotFoundError):  # The blob is damaged: all arguments count as written.
                 edit = replace(edit, filled=SetAside.decode(await blobs.get(latest.set_aside)).filled)
@@ -503,7 +505,9 @@ class Merging:
         file = await self._files.stored(self._version(number).file, number)
         return await self.leader.entries.as_serving(self.known, number, file)
 
-    async def _revised(self, kept: Schema | None, document: Document, compiled: Compiled) -> Document | None:
+    async def _revised(
+        self, kept: Schema | None, document: EditDocument, compiled: Compiled
+    ) -> EditDocument | None:
         """Prepare the stored cells for a build, and say how to make it again if writes have made it wrong.
 
         `kept` is the schema of the entries that it keeps, if it keeps any.
@@ -514,7 +518,9 @@ class Merging:
         with_clones = await self._with_clones_kept(kept, document, compiled) if kept else None
         return with_clones or await self._with_room_for_both_banks(document, compiled)
 
-    async def _with_room_for_both_banks(self, document: Document, compiled: Compiled) -> Document | None:
+    async def _with_room_for_both_banks(
+        self, document: EditDocument, compiled: Compiled
+    ) -> EditDocument | None:
         """Have a build made again with new segments, where writes have taken the room in the old ones."""
         build, counted = compiled.build, document.written_rows or {}
         catalog = compiled.blobs[build.catalog]
@@ -523,8 +529,8 @@ class Merging:
         return None if counts == counted else replace(document, written_rows=counts)
 
     async def _with_clones_kept(
-        self, schema: Schema, document: Document, compiled: Compiled
-    ) -> Document | None:
+        self, schema: Schema, document: EditDocument, compiled: Compiled
+    ) -> EditDocument | None:
         """Have a build that leaves clones out made again, if a session was written while it was compiled."""
         left_out = set(tables_left_out(compiled.build.chain.warnings))
         if document.kept is None or not left_out.intersection(space.name for space in schema.session_spaces):

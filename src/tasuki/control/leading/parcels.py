@@ -58,7 +58,7 @@ async def parcel_of(copy: Backup, name: str) -> Parcel:
     found = {each: await blobs.get_blob(each) for each in remains.blobs}
     document, base = found[remains.document], Catalog.decode(await blobs.get_blob(build.catalog))
     file = Catalog.decode(catalog_of(name, document, found.get(texts_named_in(document) or "", b"")))
-    records = log.load(copy.values).get(deployment.id, log.Stored()).logs[build.lineage].records
+    records = log.load(copy.values).get(deployment.id, log.StoredWrites()).logs[build.lineage].records
     rows = encode(_finished(writes_in(_finished(replay(base, records)), base.schema, file)))
     return Parcel(remains_of(state, deployment, rows), found | {digest(rows): rows})
 

@@ -8,7 +8,7 @@ LONGEST_SLICE_S = 0.1
 """A heartbeat takes several turns of the event loop, and may wait for a slice at each."""
 
 
-class Slices:
+class TimeSlices:
     """Work that was cut off gets as long as it has had to wait, so that many readers cannot starve it."""
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:

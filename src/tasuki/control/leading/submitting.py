@@ -4,9 +4,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from tasuki.control.leading.documents import Document
+from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
-from tasuki.control.leading.merging import Merging, Outcome
+from tasuki.control.leading.merging import MergeOutcome, Merging
 from tasuki.entries.drift import Drift
 from tasuki.fabric import Refusal
 from tasuki.rollout import Deployment, MergeJob, Prepared, Submission, reconciler
@@ -21,13 +21,15 @@ class Submitted:
     drift: Drift = field(default_factory=dict)
 
 
-async def submit(leader: Leader, submission: Submission, document: Document, *, of: str | None) -> Submitted:
+async def submit(
+    leader: Leader, submission: Submission, document: EditDocument, *, of: str | None
+) -> Submitted:
     """Return a `Receipt` or a `Refusal`. With `of`, only the deployment that has that id may be edited."""
     submission = replace(submission, of=of, keeps_entries=bool(document.request.keep_entries))
     return await leader.in_edit_turn(submission.name, _Request(leader, submission, document, dry=False).run)
 
 
-async def dry_run(leader: Leader, submission: Submission, document: Document) -> Submitted:
+async def dry_run(leader: Leader, submission: Submission, document: EditDocument) -> Submitted:
     """Return a `Proposal` or a `Refusal`. It waits for no edit, and no write notices it."""
     return await _Request(leader, submission, document, dry=True).run()
 
@@ -36,9 +38,9 @@ async def dry_run(leader: Leader, submission: Submission, document: Document) ->
 class _Request:
     leader: Leader
     submission: Submission
-    document: Document
+    document: EditDocument
     dry: bool
-    _merged: Outcome | None = None
+    _merged: MergeOutcome | None = None
     _edited: Deployment | None = None
     """The deployment whose writes a merge has blocked, or has tied to the coming version."""
 
@@ -51,11 +53,11 @@ class _Request:
         merged = self._merged
         return Submitted(answer, merged.discarded, merged.drift) if merged else Submitted(answer)
 
-    async def _merge(self, job: MergeJob) -> tuple[object, Document]:
+    async def _merge(self, job: MergeJob) -> tuple[object, EditDocument]:
         """Return the job's outcome, and the document that is to be split."""
         self._free_writes()
         self._merged, self._edited = None, None if self.dry else job.known
-        merged: Outcome | Refusal = Outcome(self.document, job.submitted.entries)
+        merged: MergeOutcome | Refusal = MergeOutcome(self.document, job.submitted.entries)
         if job.known:
             merging = Merging(self.leader, job.known, self.submission, self.document, job.heritage, self.dry)
             merged = await merging.run()

@@ -27,21 +27,21 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
 from tasuki.control.inspection import arrays, baselines, registers
-from tasuki.control.inspection.register_orders import Request
+from tasuki.control.inspection.register_orders import RegisterRequest
 from tasuki.control.p4runtime import configs, framing, missing, numbering
-from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
-from tasuki.control.p4runtime.switch import Switch, binding, deposed_midway
+from tasuki.control.p4runtime.planning import ATOMIC, Basis, WriteBatch, WritePlanner
+from tasuki.control.p4runtime.switch import TenantSwitch, binding, deposed_midway
 from tasuki.control.pacing import BulkPace, Pace
 from tasuki.control.tenants import auditing
-from tasuki.entries import Verb, View
-from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
+from tasuki.entries import ContentsView, Verb
+from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, UpdateRun, is_within_limits, read_updates
 from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError
 from tasuki.forwarding.epochs import of_epoch
-from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.runs import table_forms
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
-from tasuki.writes import Repeatable, Write, Written
+from tasuki.writes import Repeatable, Write, WriteOutcome
 
 MOST_COUNTER_CELLS = 1 << 18
 """The most counter cells that one batch may set.
@@ -69,7 +69,7 @@ class _Edited:
     failure: GRPCError | None
     denial: GRPCError | None
 
-    def apply_to(self, batch: Batch) -> None:
+    def apply_to(self, batch: WriteBatch) -> None:
         batch.awaited_version = self.awaited_version if self.written else 0
         failure = self.failure or GRPCError(Status.ABORTED, "Another edit came in between.")
         for position, plan in list(batch.plans.items()):
@@ -77,7 +77,7 @@ class _Edited:
                 batch.reject(position, self.denial or failure)
 
 
-async def write(switch: Switch, call: Call) -> None:
+async def write(switch: TenantSwitch, call: Call) -> None:
     request, encoded = await framing.take_apart(
         p4r.WriteRequest, await calls.receive_request(call), "updates"
     )
@@ -85,7 +85,7 @@ async def write(switch: Switch, call: Call) -> None:
     updates = framing.Parts(p4r.Update, encoded)
     repeatable = switch.repeatable(call, request, encoded)
     try:
-        planner = Planner(switch, request, updates, await Basis.latest(switch))
+        planner = WritePlanner(switch, request, updates, await Basis.latest(switch))
     except NotFoundError:  # The deployment was deleted while the request arrived.
         name = calls.header(call, calls.DEPLOYMENT)
         await missing.turn_down(switch.context, name, repeatable, request.election_id)
@@ -96,8 +96,8 @@ async def write(switch: Switch, call: Call) -> None:
     await calls.send(call, p4r.WriteResponse())
 
 
-async def _outcome(planner: Planner, repeatable: Repeatable | None) -> Batch:
-    switch, batch = planner.switch, Batch(len(planner.updates), is_atomic=planner.is_atomic)
+async def _outcome(planner: WritePlanner, repeatable: Repeatable | None) -> WriteBatch:
+    switch, batch = planner.switch, WriteBatch(len(planner.updates), is_atomic=planner.is_atomic)
     name = switch.deployment.name
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=switch.age_s)
     # A repeat of a finished batch gets its outcome, whichever controller is the primary by now.
@@ -121,7 +121,7 @@ async def _outcome(planner: Planner, repeatable: Repeatable | None) -> Batch:
 
 
 async def _require_right_to_write(
-    planner: Planner, repeatable: Repeatable | None, earlier: Written | None
+    planner: WritePlanner, repeatable: Repeatable | None, earlier: WriteOutcome | None
 ) -> None:
     """A batch that still has its turn is finished, whichever controller is the primary by now."""
     switch = planner.switch
@@ -135,7 +135,7 @@ async def _require_right_to_write(
         raise
 
 
-async def _may_have_begun_with_no_receipt(planner: Planner, repeatable: Repeatable) -> bool:
+async def _may_have_begun_with_no_receipt(planner: WritePlanner, repeatable: Repeatable) -> bool:
     """An edit of the program comes before a batch's receipt, and so does a lone cell of a register."""
     if configs.has_added_settings(planner.switch, repeatable):
         return True
@@ -147,7 +147,7 @@ async def _may_have_begun_with_no_receipt(planner: Planner, repeatable: Repeatab
     return False
 
 
-async def _write_once(planner: Planner, how: Write, earlier: Written | None) -> Batch:
+async def _write_once(planner: WritePlanner, how: Write, earlier: WriteOutcome | None) -> WriteBatch:
     """Do what is left of a batch, which is all of it unless it is a repeat, and store its outcome."""
     switch, entries, repeatable = planner.switch, planner.switch.leader.entries, how.repeatable
     if repeatable:
@@ -158,15 +158,15 @@ async def _write_once(planner: Planner, how: Write, earlier: Written | None) -> 
     return batch
 
 
-async def _store_as_done(switch: Switch, batch: Batch, repeatable: Repeatable | None) -> None:
+async def _store_as_done(switch: TenantSwitch, batch: WriteBatch, repeatable: Repeatable | None) -> None:
     if repeatable and not batch.is_stored_as_done:
         await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
     if batch.of_registers:
         batch.of_registers.settle()
 
 
-async def _write_in_runs(planner: Planner, how: Write) -> Batch | None:
-    """Write a long batch without a `Plan` for each update.
+async def _write_in_runs(planner: WritePlanner, how: Write) -> WriteBatch | None:
+    """Write a long batch without an `UpdatePlan` for each update.
 
     Return None, and do nothing, unless all updates are rows that native code can read, in tables that no
     edit changes meanwhile.
@@ -175,17 +175,17 @@ async def _write_in_runs(planner: Planner, how: Write) -> Batch | None:
     if len(encoded) < _FEWEST_READ_IN_RUNS or request.atomicity not in (request.CONTINUE_ON_ERROR, *ATOMIC):
         return None
     pipeline = planner.basis.pipeline
-    forms, runs, pace = table_forms(pipeline), list[Run](), BulkPace()
+    forms, runs, pace = table_forms(pipeline), list[UpdateRun](), BulkPace()
     for start in range(0, len(encoded), MOST_ROWS_IN_A_RUN):
         for part in read_updates(list(encoded[start : start + MOST_ROWS_IN_A_RUN]), forms):
-            if not isinstance(part, Run):
+            if not isinstance(part, UpdateRun):
                 return None
             runs.append(part)
         await pace.step()
     if not is_within_limits(runs, {table.name: table.signature for table in pipeline.tables.values()}):
         return None
     switch.require_access()
-    batch, name = Batch(len(encoded), is_atomic=planner.is_atomic), switch.deployment.name
+    batch, name = WriteBatch(len(encoded), is_atomic=planner.is_atomic), switch.deployment.name
     how = replace(how, atomic=batch.is_atomic, progress=batch.progress(is_done=True))
     confirm = partial(planner.confirm_tables, {forms[run.space.name].id for run in runs})
     try:
@@ -195,7 +195,7 @@ async def _write_in_runs(planner: Planner, how: Write) -> Batch | None:
     return batch
 
 
-async def _write_by_plans(planner: Planner, how: Write, earlier: Written | None) -> Batch:
+async def _write_by_plans(planner: WritePlanner, how: Write, earlier: WriteOutcome | None) -> WriteBatch:
     switch, edited = planner.switch, None
     while True:
         with contextlib.suppress(OvertakenError):  # It is raised only before entries or cells are written.
@@ -228,7 +228,9 @@ async def _write_by_plans(planner: Planner, how: Write, earlier: Written | None)
             return batch
 
 
-async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Written | None) -> None:
+async def _carry_out(
+    planner: WritePlanner, batch: WriteBatch, how: Write, earlier: WriteOutcome | None
+) -> None:
     """Write a batch's entries, unless an `earlier` try has, and then its counters and registers."""
     if earlier:
         batch.follow(earlier)
@@ -271,7 +273,7 @@ async def _to_the_end(
             raise cancellation
 
 
-async def _clear_for_new_rows(planner: Planner, batch: Batch, counts: arrays.Counts) -> None:
+async def _clear_for_new_rows(planner: WritePlanner, batch: WriteBatch, counts: arrays.ArrayCounts) -> None:
     """Clear what deleted rows have counted in the cells of a batch's new rows, before those rows are written.
 
     Nobody can see that happen, so no failure between the two commits leaves a wrong count. A row that is
@@ -291,7 +293,7 @@ async def _clear_for_new_rows(planner: Planner, batch: Batch, counts: arrays.Cou
     stale = await arrays.cells_to_change(counts, [write for _, write in clears.values()])
     checks, writes = {}, list[arrays.CounterWrite]()
 
-    def clear_if_absent(position: int, view: View) -> None:
+    def clear_if_absent(position: int, view: ContentsView) -> None:
         row, write = clears[position]
         if view.find(row) is None:
             writes.append(write)
@@ -307,7 +309,11 @@ async def _clear_for_new_rows(planner: Planner, batch: Batch, counts: arrays.Cou
 
 
 async def _write_in_order(
-    planner: Planner, batch: Batch, how: Write, earlier: Written | None, counts: arrays.Counts | None
+    planner: WritePlanner,
+    batch: WriteBatch,
+    how: Write,
+    earlier: WriteOutcome | None,
+    counts: arrays.ArrayCounts | None,
 ) -> None:
     switch, repeatable = planner.switch, how.repeatable
     is_only_entries = not (counts or batch.has_checks_or_registers)
@@ -333,20 +339,20 @@ async def _write_in_order(
             switch.leader, switch.deployment, counts, _counter_writes(batch), request=name
         )
     if any(plan.register for plan in batch.plans.values()):
-        batch.of_registers = Request(
+        batch.of_registers = RegisterRequest(
             name or how.claim, switch.controllers.settled_orders, is_repeatable=bool(name)
         )
         await planner.finish(batch, partial(_write_registers, planner, batch, batch.of_registers))
 
 
-async def _keep_turn(switch: Switch, batch: Batch, repeatable: Repeatable) -> None:
+async def _keep_turn(switch: TenantSwitch, batch: WriteBatch, repeatable: Repeatable) -> None:
     """Make the next leader wait for a batch's repeat, unless its entries' receipt already ensures that."""
     entries, deployment = switch.leader.entries, switch.deployment
     if await entries.earlier_answer(deployment.name, repeatable) is None:
         await entries.note_progress(deployment, repeatable, batch.progress(is_done=False), leaves_cells=True)
 
 
-async def _read_counts(planner: Planner, batch: Batch) -> arrays.Counts | None:
+async def _read_counts(planner: WritePlanner, batch: WriteBatch) -> arrays.ArrayCounts | None:
     """Read the counter cells that a batch sets.
 
     Wait for silent copies, unless all the cells belong to new entries.
@@ -364,7 +370,7 @@ async def _read_counts(planner: Planner, batch: Batch) -> arrays.Counts | None:
     return counts
 
 
-def _counter_writes(batch: Batch) -> list[arrays.CounterWrite]:
+def _counter_writes(batch: WriteBatch) -> list[arrays.CounterWrite]:
     """List a batch's writes to counters in order, except any that a later write to every cell overwrites."""
     writes, overwritten = [], set()
     for plan in reversed(batch.plans.values()):
@@ -375,7 +381,9 @@ def _counter_writes(batch: Batch) -> list[arrays.CounterWrite]:
     return writes[::-1]
 
 
-def _limit_counter_cells(switch: Switch, pipeline: Pipeline, writes: list[arrays.CounterWrite]) -> None:
+def _limit_counter_cells(
+    switch: TenantSwitch, pipeline: PipelineInfo, writes: list[arrays.CounterWrite]
+) -> None:
     if sum(len(write.cells or ()) for write in writes) > MOST_COUNTER_CELLS:
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A batch may set {MOST_COUNTER_CELLS} cells of counters.")
     state, deployment = switch.leader.state, switch.deployment
@@ -395,7 +403,7 @@ def _limit_counter_cells(switch: Switch, pipeline: Pipeline, writes: list[arrays
         raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
 
 
-async def _edit_program(planner: Planner, batch: Batch, how: Write) -> _Edited:
+async def _edit_program(planner: WritePlanner, batch: WriteBatch, how: Write) -> _Edited:
     """Give the program all the settings that a batch needs, in one edit.
 
     Once that edit is acknowledged its value sets are written, and nothing may reject them any more.
@@ -427,7 +435,7 @@ async def _edit_program(planner: Planner, batch: Batch, how: Write) -> _Edited:
     return _Edited(written, awaited_version, failure, denial)
 
 
-async def _try_out(planner: Planner, batch: Batch, claim: str) -> None:
+async def _try_out(planner: WritePlanner, batch: WriteBatch, claim: str) -> None:
     """Reject an atomic batch that is bound to fail, before it edits the program.
 
     If it passes, other writes wait for it.
@@ -443,16 +451,18 @@ async def _try_out(planner: Planner, batch: Batch, claim: str) -> None:
         await _write_entries(planner, batch, Write((), is_a_trial=True, claim=claim))
 
 
-async def _check_before(planner: Planner, batch: Batch) -> None:
+async def _check_before(planner: WritePlanner, batch: WriteBatch) -> None:
     await _check(planner, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
 
 
-async def _check_after(planner: Planner, batch: Batch) -> None:
+async def _check_after(planner: WritePlanner, batch: WriteBatch) -> None:
     await _check(planner, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
 
 
-async def _check(planner: Planner, batch: Batch, checks: Mapping[int, Callable[[View], None]]) -> None:
-    def run_some(view: View) -> None:
+async def _check(
+    planner: WritePlanner, batch: WriteBatch, checks: Mapping[int, Callable[[ContentsView], None]]
+) -> None:
+    def run_some(view: ContentsView) -> None:
         step = Pace()
         while waiting:
             position, check = waiting.popleft()
@@ -469,7 +479,7 @@ async def _check(planner: Planner, batch: Batch, checks: Mapping[int, Callable[[
         await switch.leader.entries.inspect(switch.deployment, run_some, planner.confirm)
 
 
-async def _write_entries(planner: Planner, batch: Batch, how: Write) -> None:
+async def _write_entries(planner: WritePlanner, batch: WriteBatch, how: Write) -> None:
     positions, updates, pace = [], [], BulkPace()
     for position, plan in batch.plans.items():
         for update in chain([plan.update], plan.alike) if plan.update else ():
@@ -485,7 +495,7 @@ async def _write_entries(planner: Planner, batch: Batch, how: Write) -> None:
     batch.follow(await switch.leader.entries.write(name, updates, how, planner.confirm, tenant))
 
 
-async def _write_registers(planner: Planner, batch: Batch, request: Request) -> None:
+async def _write_registers(planner: WritePlanner, batch: WriteBatch, request: RegisterRequest) -> None:
     """Write one register after another. The updates of each leave `plans`, so that none is made twice."""
     switch, by_register = planner.switch, dict[str, dict[int, registers.RegisterWrite]]()
     for position, plan in batch.plans.items():

@@ -16,7 +16,7 @@ from tasuki import api, p4
 from tasuki.control.compiling.pipeline_configs import program_in, with_config, with_settings
 from tasuki.control.http.routes import submissions
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.switch import Switch, binding, deposed_midway
+from tasuki.control.p4runtime.switch import TenantSwitch, binding, deposed_midway
 from tasuki.errors import ConflictError
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
@@ -40,7 +40,7 @@ _CHECK_ACCESS_EVERY_S = 0.1
 _BEGUN, _DONE = b"begun", b"done"
 
 
-async def set_pipeline(switch: Switch, call: Call) -> None:
+async def set_pipeline(switch: TenantSwitch, call: Call) -> None:
     """A commit is answered once the version is live."""
     request, config = await framing.take_apart(_Set, await calls.receive_request(call), "config")
     switch.require_device(request.device_id)
@@ -51,7 +51,7 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
 
 
 async def _set_once(
-    switch: Switch,
+    switch: TenantSwitch,
     call: Call,
     request: p4r.SetForwardingPipelineConfigRequest,
     config: list[bytes],
@@ -81,14 +81,14 @@ async def _set_once(
     await _set(switch, request, b"".join(config), key, repeatable, has_begun=earlier is not None)
 
 
-def _version_made_by(switch: Switch, key: str, repeatable: Repeatable | None) -> int | None:
+def _version_made_by(switch: TenantSwitch, key: str, repeatable: Repeatable | None) -> int | None:
     """Return the version that an earlier try of a request has had acknowledged, if any."""
     own_key = submissions.scoped_key(switch.context, key) or ""
     receipt = switch.leader.state.receipts.get(intent.receipt_key(switch.found.name, own_key))
     return receipt.version if receipt and repeatable and receipt.document == repeatable.request else None
 
 
-async def _see_commit_through(switch: Switch, version: int) -> None:
+async def _see_commit_through(switch: TenantSwitch, version: int) -> None:
     """Wait for a version that a former primary has committed. It may no longer end a pause."""
     if switch.deployment.paused and (switch.deployment.live_version or 0) < version:
         raise deposed_midway()
@@ -96,7 +96,7 @@ async def _see_commit_through(switch: Switch, version: int) -> None:
 
 
 async def _set(
-    switch: Switch,
+    switch: TenantSwitch,
     request: p4r.SetForwardingPipelineConfigRequest,
     config: bytes,
     key: str,
@@ -140,7 +140,7 @@ async def _set(
     await note(_DONE)
 
 
-def _has_a_saved_config(switch: Switch) -> bool:
+def _has_a_saved_config(switch: TenantSwitch) -> bool:
     """A held edit is none. Only a controller's config starts the counters afresh."""
     state, deployment = switch.leader.state, switch.deployment
     starts_afresh = state.target(deployment).build.counter_epoch > deployment.counter_epoch
@@ -148,7 +148,7 @@ def _has_a_saved_config(switch: Switch) -> bool:
 
 
 async def _submit(
-    switch: Switch,
+    switch: TenantSwitch,
     request: p4r.SetForwardingPipelineConfigRequest,
     config: bytes,
     key: str,
@@ -192,16 +192,16 @@ class HeldSettingsError(ConflictError):
     """The version with the settings is acknowledged, and a pause holds it back."""
 
 
-def _settings_key(switch: Switch, repeatable: Repeatable) -> str:
+def _settings_key(switch: TenantSwitch, repeatable: Repeatable) -> str:
     return f"{switch.found.id} {repeatable.name}"
 
 
-def has_added_settings(switch: Switch, repeatable: Repeatable) -> bool:
+def has_added_settings(switch: TenantSwitch, repeatable: Repeatable) -> bool:
     return _version_made_by(switch, _settings_key(switch, repeatable), repeatable) is not None
 
 
 async def add_settings(
-    switch: Switch,
+    switch: TenantSwitch,
     settings: p4.Settings,
     repeatable: Repeatable | None,
     confirm: Callable[[], Awaitable[None]],
@@ -249,7 +249,7 @@ async def add_settings(
         await until_live(switch, version)
 
 
-def _has_settings_to_come(switch: Switch) -> bool:
+def _has_settings_to_come(switch: TenantSwitch) -> bool:
     """Say whether a version that `add_settings` made, perhaps for an earlier leader, may not be live yet."""
     deployment, versions = switch.deployment, switch.leader.state.versions
     oldest = switch.leader.entries.oldest_version(deployment.id)
@@ -257,12 +257,12 @@ def _has_settings_to_come(switch: Switch) -> bool:
     return any(version and version.message == _SETTINGS_MESSAGE for version in coming)
 
 
-def _require_unpaused(switch: Switch, error: type[ConflictError] = ConflictError) -> None:
+def _require_unpaused(switch: TenantSwitch, error: type[ConflictError] = ConflictError) -> None:
     if switch.deployment.paused:
         raise error(f"The rollouts of {switch.found.name} are paused.")
 
 
-async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
+async def _resume(switch: TenantSwitch, repeatable: Repeatable | None) -> None:
     """Resume a paused rollout.
 
     The request is recorded even if it changes nothing, so that its repeat cannot undo what others have done
@@ -284,7 +284,7 @@ async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
     await switch.leader.in_edit_turn(deployment.name, change)
 
 
-async def until_live(switch: Switch, version: int) -> None:
+async def until_live(switch: TenantSwitch, version: int) -> None:
     def is_live() -> bool:
         return (switch.deployment.live_version or 0) >= version
 
@@ -293,7 +293,7 @@ async def until_live(switch: Switch, version: int) -> None:
         switch.require_access()
 
 
-async def get_pipeline(switch: Switch, call: Call) -> None:
+async def get_pipeline(switch: TenantSwitch, call: Call) -> None:
     request = calls.parse(_Get, await calls.receive_request(call))
     switch.require_device(request.device_id)
     if request.response_type not in _Get.ResponseType.values():

@@ -16,12 +16,12 @@ from dataclasses import dataclass, field
 from finsy.proto import p4r
 
 from tasuki import p4
-from tasuki.control.p4runtime.outbox import Outbox, Response
-from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
+from tasuki.control.p4runtime.outbox import Response, StreamOutbox
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import Pace
-from tasuki.forwarding.controller_queue import Batch, Message, position_key
-from tasuki.p4runtime.digests import Digest, DigestLists, Values, weight_of
-from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.forwarding.controller_queue import ListenerBatch, Message, position_key
+from tasuki.p4runtime.digests import DigestInfo, DigestLists, Values, weight_of
+from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.rollout import version_key
 
 MOST_DIGESTS_PER_S, MOST_LISTS_PER_S = 50_000, 4000
@@ -51,14 +51,14 @@ class _Gathering:
     `places` has the queue and the number of each message in it.
     """
 
-    digest: Digest
+    digest: DigestInfo
     lists: DigestLists
-    pipeline: Pipeline
+    pipeline: PipelineInfo
     places: dict[Values, tuple[Fetched, int]] = field(default_factory=dict)
 
 
 class Gatherer:
-    def __init__(self, switch: Switch, outbox: Outbox) -> None:
+    def __init__(self, switch: TenantSwitch, outbox: StreamOutbox) -> None:
         self._switch, self._outbox = switch, outbox
         self._list_ids = itertools.count(time.time_ns())  # An earlier leader's are not used again.
         self._gatherings: dict[str, _Gathering] = {}  # by the digest's table
@@ -78,7 +78,7 @@ class Gatherer:
         """Note that a queue is no longer on its node. If it is in the store, the next `take` says so."""
         self._queues.discard(fetched)
 
-    async def take(self, fetched: Fetched, batch: Batch) -> None:
+    async def take(self, fetched: Fetched, batch: ListenerBatch) -> None:
         """Gather a switch's digests, and return once more may be fetched.
 
         If this raises, no digest was taken.
@@ -103,7 +103,7 @@ class Gatherer:
             self._next_fetch_s += (_DIGESTS_FOR_A_FETCH + charge) / MOST_DIGESTS_PER_S
             await asyncio.sleep(self._next_fetch_s - time.monotonic())
 
-    def _weigh(self, batch: Batch) -> int:
+    def _weigh(self, batch: ListenerBatch) -> int:
         """Tell each list how much its messages weigh, and say for how many usual digests a batch counts."""
         charge = 0
         for (kind, widths), count in Counter((each.kind, each.widths) for _, each in batch.messages).items():

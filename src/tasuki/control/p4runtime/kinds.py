@@ -19,27 +19,27 @@ from grpclib.exceptions import GRPCError
 from tasuki import p4
 from tasuki.control.inspection import arrays as cells
 from tasuki.control.inspection import registers
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.control.pacing import BulkPace
 from tasuki.entries import (
+    ContentsView,
     DefaultAction,
     Entity,
-    Group,
+    ItemKind,
     Keeps,
-    Kind,
-    Member,
+    ProfileMember,
+    SelectorGroup,
     Space,
     TableEntry,
     Update,
     Verb,
-    View,
 )
 from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.p4 import state_id
 from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
-from tasuki.p4runtime.pipeline import Array, Pipeline, Table, by_id, chosen
+from tasuki.p4runtime.pipeline import ArrayInfo, PipelineInfo, TableInfo, by_id, chosen
 from tasuki.p4runtime.values import invalid
 
 Found = TypeVar("Found")
@@ -63,7 +63,7 @@ class MeterFill:
 
 
 @dataclass(frozen=True, slots=True)
-class Plan:
+class UpdatePlan:
     """What one update is to do, in this order.
 
     `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
@@ -72,9 +72,9 @@ class Plan:
     be planned again. Until then its `update` is only tried, and lacks the parts that need the settings.
     """
 
-    before: Callable[[View], None] | None = None
+    before: Callable[[ContentsView], None] | None = None
     update: Update | None = None
-    after: Callable[[View], None] | None = None
+    after: Callable[[ContentsView], None] | None = None
     counter: cells.CounterWrite | None = None
     register: registers.RegisterWrite | None = None
     alike: tuple[Update, ...] | MeterFill = ()
@@ -85,10 +85,10 @@ class Plan:
         return bool(self.settings and self.settings.value_sets)
 
 
-class Reader:
+class EntityReader:
     """The state that the parts of one Read share. All parts see the same snapshot of the entries."""
 
-    def __init__(self, switch: Switch, version: int, pipeline: Pipeline) -> None:
+    def __init__(self, switch: TenantSwitch, version: int, pipeline: PipelineInfo) -> None:
         self.switch, self.pipeline = switch, pipeline
         self.pace = BulkPace()
         self._version = version
@@ -123,7 +123,7 @@ class Reader:
                 self._counts[name] = await self._fetch(name, None)
         await self.locks.aclose()
 
-    async def served_members(self, register: Array) -> dict[int, Array]:
+    async def served_members(self, register: ArrayInfo) -> dict[int, ArrayInfo]:
         """Give the register that serves, for each value that a held version takes for another member."""
         switch, name = self.switch, register.name
         values = [value for own, value in switch.disputed_cells(self._version) if own == name]
@@ -136,7 +136,7 @@ class Reader:
         if self._view:
             self._view.close()
 
-    async def pick(self, pick: Callable[[View], Found]) -> Found:
+    async def pick(self, pick: Callable[[ContentsView], Found]) -> Found:
         """Look at the entries."""
         entries, deployment, view = self.switch.leader.entries, self.switch.deployment, self._view
         if view is None:
@@ -149,7 +149,7 @@ class Reader:
         await entries.pay_for_listing(deployment, view.listed - listed)
         return found
 
-    def _fix(self, view: View) -> FixedView:
+    def _fix(self, view: ContentsView) -> FixedView:
         self._view = view.fixed()
         return self._view
 
@@ -177,7 +177,7 @@ class Reader:
 # Table entries and their direct counters
 
 
-def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -> Plan:
+def _plan_table_entry(pipeline: PipelineInfo, verb: Verb, message: p4r.TableEntry) -> UpdatePlan:
     table = by_id(pipeline.tables, message.table_id, "table")
     sets_count = verb is not Verb.DELETE and message.HasField("counter_data")
     keeps = tables.parts_kept(verb, message)
@@ -200,10 +200,10 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
                 before = partial(profiles.require_own_action, profile, row)
         elif table.signature.has_priorities and not row.priority:
             before = partial(_require_row, table, row)
-    return Plan(before, Update(verb, row, keeps), counter=counter, settings=settings)
+    return UpdatePlan(before, Update(verb, row, keeps), counter=counter, settings=settings)
 
 
-async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_table_entries(reader: EntityReader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
     for table in _tables_to_read(reader.pipeline, wanted):
         if wanted.HasField("time_since_last_hit") and (wanted.is_default_action or not table.hits):
             raise invalid(f"Those entries of table {table.name!r} have no idle time-out.")
@@ -219,7 +219,7 @@ async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIt
 
 
 async def _add_resources(
-    reader: Reader, table: Table, row: TableEntry, wanted: p4r.TableEntry, into: p4r.TableEntry
+    reader: EntityReader, table: TableInfo, row: TableEntry, wanted: p4r.TableEntry, into: p4r.TableEntry
 ) -> None:
     """Add those parts of an entry that are read only when they are asked for."""
     if table.counter and wanted.HasField("counter_data"):
@@ -232,13 +232,15 @@ async def _add_resources(
         into.time_since_last_hit.elapsed_ns = idle_ns
 
 
-def _plan_direct_counter(pipeline: Pipeline, verb: Verb, message: p4r.DirectCounterEntry) -> Plan:
+def _plan_direct_counter(pipeline: PipelineInfo, verb: Verb, message: p4r.DirectCounterEntry) -> UpdatePlan:
     _require_modify(verb, "counter")
     table = by_id(pipeline.tables, message.table_entry.table_id, "table")
     return _plan_count(table, message.table_entry, message.data if message.HasField("data") else None)
 
 
-async def _read_direct_counters(reader: Reader, wanted: p4r.DirectCounterEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_direct_counters(
+    reader: EntityReader, wanted: p4r.DirectCounterEntry
+) -> AsyncIterator[p4r.Entity]:
     entry = wanted.table_entry
     if not wanted.HasField("table_entry"):
         raise invalid("A direct counter is named by a table entry.")
@@ -256,7 +258,7 @@ async def _read_direct_counters(reader: Reader, wanted: p4r.DirectCounterEntry) 
 
 
 async def _rows_with_resources(
-    reader: Reader, table: Table, wanted: p4r.TableEntry
+    reader: EntityReader, table: TableInfo, wanted: p4r.TableEntry
 ) -> AsyncIterator[TableEntry]:
     """Yield the rows whose direct counters or meters are read. A match that finds no row is an error."""
     is_found = False
@@ -268,35 +270,35 @@ async def _rows_with_resources(
         raise _no_such_entry(table.name)
 
 
-def _plan_count(table: Table, entry: p4r.TableEntry, data: p4r.CounterData | None) -> Plan:
+def _plan_count(table: TableInfo, entry: p4r.TableEntry, data: p4r.CounterData | None) -> UpdatePlan:
     counter = _require_counter(table, entry)
     row = TableEntry(table.name, tables.read_match(table, entry), tables.read_priority(table, entry))
     write = None if data is None else _counter_write(table, counter, row, data)
-    return Plan(after=partial(_require_row, table, row), counter=write)
+    return UpdatePlan(after=partial(_require_row, table, row), counter=write)
 
 
-def _require_row(table: Table, row: TableEntry, view: View) -> None:
+def _require_row(table: TableInfo, row: TableEntry, view: ContentsView) -> None:
     if view.find(row) is None:
         tables.require_priority(table, row.priority)
         raise _no_such_entry(table.name)
 
 
-def _tables_to_read(pipeline: Pipeline, wanted: p4r.TableEntry) -> list[Table]:
+def _tables_to_read(pipeline: PipelineInfo, wanted: p4r.TableEntry) -> list[TableInfo]:
     if wanted.match and (wanted.is_default_action or not wanted.table_id):
         raise invalid("A read that has a match must name a table, and cannot be of its default entry.")
     return chosen(pipeline.tables, wanted.table_id, "table")
 
 
-async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> AsyncIterator[tables.Row]:
+async def _rows(reader: EntityReader, table: TableInfo, wanted: p4r.TableEntry) -> AsyncIterator[tables.Row]:
     """Find the rows that have the match which a read asks for, if it asks for one."""
     match = tables.read_match(table, wanted) if wanted.match else None
 
-    def pick(view: View) -> Iterable[Entity | None]:
+    def pick(view: ContentsView) -> Iterable[Entity | None]:
         if wanted.is_default_action:
             return [view.default_of(table.name)]
         if match and (wanted.priority or not table.signature.has_priorities):
             return [view.find(TableEntry(table.name, match, tables.read_priority(table, wanted)))]
-        return view.all_in(Space(Kind.ROW, table.name))
+        return view.all_in(Space(ItemKind.ROW, table.name))
 
     def is_wanted(row: tables.Row) -> bool:
         return match is None or (isinstance(row, TableEntry) and row.match == match)
@@ -307,7 +309,7 @@ async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> AsyncIt
         await reader.pace.step()  # A million rows may be skipped.
 
 
-def _require_counter(table: Table, entry: p4r.TableEntry) -> str:
+def _require_counter(table: TableInfo, entry: p4r.TableEntry) -> str:
     if table.counter is None:
         raise invalid(f"Table {table.name!r} has no direct counter.")
     if entry.is_default_action:
@@ -315,11 +317,13 @@ def _require_counter(table: Table, entry: p4r.TableEntry) -> str:
     return table.counter
 
 
-def _counter_write(table: Table, counter: str, row: TableEntry, data: p4r.CounterData) -> cells.CounterWrite:
+def _counter_write(
+    table: TableInfo, counter: str, row: TableEntry, data: p4r.CounterData
+) -> cells.CounterWrite:
     return cells.CounterWrite(counter, [_cell_of(table, row)], arrays.read_count(data))
 
 
-def _cell_of(table: Table, row: TableEntry) -> int:
+def _cell_of(table: TableInfo, row: TableEntry) -> int:
     return state_id(row.match, row.priority, table.signature.key_changes)
 
 
@@ -330,46 +334,50 @@ def _no_such_entry(table: str) -> GRPCError:
 # Action profiles
 
 
-def _plan_member(pipeline: Pipeline, verb: Verb, message: p4r.ActionProfileMember) -> Plan:
+def _plan_member(pipeline: PipelineInfo, verb: Verb, message: p4r.ActionProfileMember) -> UpdatePlan:
     profile = by_id(pipeline.profiles, message.action_profile_id, "action profile")
     before = partial(profiles.require_one_style, profile, is_one_shot=False) if verb is Verb.INSERT else None
-    return Plan(before, Update(verb, profiles.read_member(profile, verb, message)))
+    return UpdatePlan(before, Update(verb, profiles.read_member(profile, verb, message)))
 
 
-async def _read_members(reader: Reader, wanted: p4r.ActionProfileMember) -> AsyncIterator[p4r.Entity]:
+async def _read_members(reader: EntityReader, wanted: p4r.ActionProfileMember) -> AsyncIterator[p4r.Entity]:
     for profile in chosen(reader.pipeline.profiles, wanted.action_profile_id, "action profile"):
-        like = Member(profile.name, wanted.member_id)
-        for member in await reader.pick(partial(_one_or_all, Kind.MEMBER, like)):
-            if isinstance(member, Member):
+        like = ProfileMember(profile.name, wanted.member_id)
+        for member in await reader.pick(partial(_one_or_all, ItemKind.MEMBER, like)):
+            if isinstance(member, ProfileMember):
                 yield p4r.Entity(action_profile_member=profiles.write_member(profile, member))
 
 
-def _plan_group(pipeline: Pipeline, verb: Verb, message: p4r.ActionProfileGroup) -> Plan:
+def _plan_group(pipeline: PipelineInfo, verb: Verb, message: p4r.ActionProfileGroup) -> UpdatePlan:
     profile = by_id(pipeline.profiles, message.action_profile_id, "action profile")
     size = p4r.ActionProfileGroup(group_id=message.group_id, max_size=message.max_size)  # not to keep it all
-    checks: Mapping[Verb, Callable[[View], None]] = {
+    checks: Mapping[Verb, Callable[[ContentsView], None]] = {
         Verb.INSERT: partial(profiles.require_one_style, profile, is_one_shot=False),
         Verb.MODIFY: partial(profiles.require_same_max_size, profile, size),
     }
-    return Plan(checks.get(verb), Update(verb, profiles.read_group(profile, verb, message)))
+    return UpdatePlan(checks.get(verb), Update(verb, profiles.read_group(profile, verb, message)))
 
 
-async def _read_groups(reader: Reader, wanted: p4r.ActionProfileGroup) -> AsyncIterator[p4r.Entity]:
+async def _read_groups(reader: EntityReader, wanted: p4r.ActionProfileGroup) -> AsyncIterator[p4r.Entity]:
     for profile in chosen(reader.pipeline.profiles, wanted.action_profile_id, "action profile"):
-        like = Group(profile.name, wanted.group_id)
-        for group in await reader.pick(partial(_one_or_all, Kind.GROUP, like)):
-            if isinstance(group, Group):
+        like = SelectorGroup(profile.name, wanted.group_id)
+        for group in await reader.pick(partial(_one_or_all, ItemKind.GROUP, like)):
+            if isinstance(group, SelectorGroup):
                 yield p4r.Entity(action_profile_group=profiles.write_group(profile, group))
 
 
-def _one_or_all(kind: Kind, like: Member | Group, view: View) -> Iterable[Entity | None]:
+def _one_or_all(
+    kind: ItemKind, like: ProfileMember | SelectorGroup, view: ContentsView
+) -> Iterable[Entity | None]:
     return [view.find(like)] if like.id else view.all_in(Space(kind, like.profile))
 
 
 # Multicast groups and clone sessions
 
 
-def _plan_replicas(pipeline: Pipeline, verb: Verb, message: p4r.PacketReplicationEngineEntry) -> Plan:
+def _plan_replicas(
+    pipeline: PipelineInfo, verb: Verb, message: p4r.PacketReplicationEngineEntry
+) -> UpdatePlan:
     rows = replication.read_rows(message, pipeline.fan_out_tables, has_string_ports=pipeline.has_string_ports)
     if not rows and verb is not Verb.DELETE:
         why = "The program's clones did not fit and are left out, so a session would do nothing."
@@ -378,17 +386,17 @@ def _plan_replicas(pipeline: Pipeline, verb: Verb, message: p4r.PacketReplicatio
     if message.HasField("clone_session_entry") and not message.clone_session_entry.session_id:
         before = partial(_require_session_0, rows)
     updates = (Update(verb, row) for row in rows)
-    return Plan(before, next(updates, None), alike=tuple(updates))
+    return UpdatePlan(before, next(updates, None), alike=tuple(updates))
 
 
-def _require_session_0(rows: list[TableEntry], view: View) -> None:
+def _require_session_0(rows: list[TableEntry], view: ContentsView) -> None:
     """P4Runtime has no session 0. An entries file has, and such a session can be changed but not made."""
     if not any(map(view.find, rows)):
         raise invalid("A clone session's id cannot be 0.")
 
 
 async def _read_replicas(
-    reader: Reader, wanted: p4r.PacketReplicationEngineEntry
+    reader: EntityReader, wanted: p4r.PacketReplicationEngineEntry
 ) -> AsyncIterator[p4r.Entity]:
     held, kind = reader.pipeline.fan_out_tables, wanted.WhichOneof("type")
     numbers = {}
@@ -398,7 +406,7 @@ async def _read_replicas(
     if kind != "multicast_group_entry" and sessions:
         numbers[sessions[0]] = wanted.clone_session_entry.session_id
     for table, number in numbers.items():
-        for row in await reader.pick(partial(View.all_in, space=Space(Kind.ROW, table))):
+        for row in await reader.pick(partial(ContentsView.all_in, space=Space(ItemKind.ROW, table))):
             if isinstance(row, TableEntry) and (not number or row.match[0].matches(number)):
                 yield p4r.Entity(packet_replication_engine_entry=replication.write_row(row))
             await reader.pace.step()
@@ -407,7 +415,7 @@ async def _read_replicas(
 # Meters
 
 
-def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan:
+def _plan_meter(pipeline: PipelineInfo, verb: Verb, message: p4r.MeterEntry) -> UpdatePlan:
     _require_modify(verb, "meter")
     meter = by_id(pipeline.meters, message.meter_id, "meter")
     # The last cell goes first, since a version that still serves may have a smaller meter.
@@ -415,12 +423,12 @@ def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan
     meters.refuse_colour_counts(message)
     config = meters.read_config(message.config) if message.HasField("config") else None
     if meter.rates_table is None:
-        return Plan(settings=_naming_meter(meter.cells.name)) if config else Plan()
+        return UpdatePlan(settings=_naming_meter(meter.cells.name)) if config else UpdatePlan()
     fill = MeterFill(meter.rates_table, indexes, config)
-    return Plan(update=next(iter(fill), None), alike=replace(fill, indexes=indexes[1:]))
+    return UpdatePlan(update=next(iter(fill), None), alike=replace(fill, indexes=indexes[1:]))
 
 
-async def _read_meters(reader: Reader, wanted: p4r.MeterEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_meters(reader: EntityReader, wanted: p4r.MeterEntry) -> AsyncIterator[p4r.Entity]:
     meters.refuse_colour_counts(wanted)
     for meter in chosen(reader.pipeline.meters, wanted.meter_id, "meter"):
         configs: Iterable[tuple[int, p4.MeterConfig | None]]
@@ -438,7 +446,7 @@ async def _read_meters(reader: Reader, wanted: p4r.MeterEntry) -> AsyncIterator[
             yield p4r.Entity(meter_entry=message)
 
 
-def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterEntry) -> Plan:
+def _plan_direct_meter(pipeline: PipelineInfo, verb: Verb, message: p4r.DirectMeterEntry) -> UpdatePlan:
     _require_modify(verb, "meter")
     entry = message.table_entry
     table = by_id(pipeline.tables, entry.table_id, "table")
@@ -450,11 +458,13 @@ def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterE
     )
     if config and not table.signature.rates_table:
         without_rates = Update(verb, replace(row, meter_config=None), Keeps.ALL_BUT_RATES)
-        return Plan(update=without_rates, settings=_naming_meter(meter))
-    return Plan(update=Update(verb, row, Keeps.ALL_BUT_RATES))
+        return UpdatePlan(update=without_rates, settings=_naming_meter(meter))
+    return UpdatePlan(update=Update(verb, row, Keeps.ALL_BUT_RATES))
 
 
-async def _read_direct_meters(reader: Reader, wanted: p4r.DirectMeterEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_direct_meters(
+    reader: EntityReader, wanted: p4r.DirectMeterEntry
+) -> AsyncIterator[p4r.Entity]:
     meters.refuse_colour_counts(wanted)
     entry = wanted.table_entry
     for table in _tables_to_read(reader.pipeline, entry):
@@ -470,41 +480,41 @@ def _naming_meter(name: str) -> p4.Settings:
     return p4.Settings(rated_meters=frozenset({name}))
 
 
-def _rates(table: str, index: int | None, view: View) -> Iterable[Entity | None]:
+def _rates(table: str, index: int | None, view: ContentsView) -> Iterable[Entity | None]:
     if index is None:
-        return view.all_in(Space(Kind.ROW, table))
+        return view.all_in(Space(ItemKind.ROW, table))
     return [view.find(TableEntry(table, p4.rate_row(index, None).match))]
 
 
 # Digests and value sets
 
 
-def _plan_digest(pipeline: Pipeline, verb: Verb, message: p4r.DigestEntry) -> Plan:
+def _plan_digest(pipeline: PipelineInfo, verb: Verb, message: p4r.DigestEntry) -> UpdatePlan:
     digest = by_id(pipeline.digests, message.digest_id, "digest")
     config = p4.DigestConfig() if verb is Verb.DELETE else digests.read_config(message)
     if digest.table is not None:
-        return Plan(update=Update(verb, digest.row(config)))
+        return UpdatePlan(update=Update(verb, digest.row(config)))
     if verb is not Verb.INSERT:
         raise GRPCError(Status.NOT_FOUND, f"Digest {digest.name!r} is not turned on.")
-    return Plan(settings=p4.Settings(digests=frozenset({digest.name})))
+    return UpdatePlan(settings=p4.Settings(digests=frozenset({digest.name})))
 
 
-async def _read_digests(reader: Reader, wanted: p4r.DigestEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_digests(reader: EntityReader, wanted: p4r.DigestEntry) -> AsyncIterator[p4r.Entity]:
     for digest in chosen(reader.pipeline.digests, wanted.digest_id, "digest"):
         if config := await reader.pick(digest.config_in):
             yield p4r.Entity(digest_entry=digests.write_config(digest, config))
 
 
-def _plan_value_set(pipeline: Pipeline, verb: Verb, message: p4r.ValueSetEntry) -> Plan:
+def _plan_value_set(pipeline: PipelineInfo, verb: Verb, message: p4r.ValueSetEntry) -> UpdatePlan:
     """Plan a write to a value set. Its members are cases of the parser, so this always edits the program."""
     if verb is not Verb.MODIFY:
         raise invalid("A value set always exists, and can only be modified.")
     value_set = by_id(pipeline.value_sets, message.value_set_id, "value set")
     members = value_sets.read_members(value_set, message)
-    return Plan(settings=p4.Settings(value_sets={value_set.name: members}))
+    return UpdatePlan(settings=p4.Settings(value_sets={value_set.name: members}))
 
 
-async def _read_value_sets(reader: Reader, wanted: p4r.ValueSetEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_value_sets(reader: EntityReader, wanted: p4r.ValueSetEntry) -> AsyncIterator[p4r.Entity]:
     for value_set in chosen(reader.pipeline.value_sets, wanted.value_set_id, "value set"):
         yield p4r.Entity(value_set_entry=value_sets.write_members(value_set))
 
@@ -512,17 +522,17 @@ async def _read_value_sets(reader: Reader, wanted: p4r.ValueSetEntry) -> AsyncIt
 # Counters and registers
 
 
-def _plan_counter(pipeline: Pipeline, verb: Verb, message: p4r.CounterEntry) -> Plan:
+def _plan_counter(pipeline: PipelineInfo, verb: Verb, message: p4r.CounterEntry) -> UpdatePlan:
     _require_modify(verb, "counter")
     counter = by_id(pipeline.counters, message.counter_id, "counter")
     index, count = arrays.read_index(counter, message), arrays.read_count(message.data)
     if not message.HasField("data"):
-        return Plan()
+        return UpdatePlan()
     indexes = arrays.cells_to_write(counter, index, is_zero=not any(count))
-    return Plan(counter=cells.CounterWrite(counter.name, indexes, count))
+    return UpdatePlan(counter=cells.CounterWrite(counter.name, indexes, count))
 
 
-async def _read_counters(reader: Reader, wanted: p4r.CounterEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_counters(reader: EntityReader, wanted: p4r.CounterEntry) -> AsyncIterator[p4r.Entity]:
     for counter in chosen(reader.pipeline.counters, wanted.counter_id, "counter"):
         for index in arrays.cells_to_read(counter, wanted):
             message = p4r.CounterEntry(counter_id=counter.id, index=p4r.Index(index=index))
@@ -530,15 +540,15 @@ async def _read_counters(reader: Reader, wanted: p4r.CounterEntry) -> AsyncItera
             yield p4r.Entity(counter_entry=message)
 
 
-def _plan_register(pipeline: Pipeline, verb: Verb, message: p4r.RegisterEntry) -> Plan:
+def _plan_register(pipeline: PipelineInfo, verb: Verb, message: p4r.RegisterEntry) -> UpdatePlan:
     _require_modify(verb, "register")
     register = by_id(pipeline.registers, message.register_id, "register")
     index, value = arrays.read_index(register, message), arrays.read_value(register, message.data)
     indexes = arrays.cells_to_write(register, index, is_zero=not value)
-    return Plan(register=registers.RegisterWrite(register.name, indexes, value))
+    return UpdatePlan(register=registers.RegisterWrite(register.name, indexes, value))
 
 
-async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIterator[p4r.Entity]:
+async def _read_registers(reader: EntityReader, wanted: p4r.RegisterEntry) -> AsyncIterator[p4r.Entity]:
     switch = reader.switch
     for register in chosen(reader.pipeline.registers, wanted.register_id, "register"):
         indexes = arrays.cells_to_read(register, wanted)
@@ -565,8 +575,8 @@ def _require_modify(verb: Verb, noun: str) -> None:
 
 
 class EntityKind(NamedTuple):
-    plan: Callable[[Pipeline, Verb, Any], Plan]
-    read: Callable[[Reader, Any], AsyncIterator[p4r.Entity]]
+    plan: Callable[[PipelineInfo, Verb, Any], UpdatePlan]
+    read: Callable[[EntityReader, Any], AsyncIterator[p4r.Entity]]
 
 
 def _unsupported(things: str) -> EntityKind:
@@ -575,10 +585,10 @@ def _unsupported(things: str) -> EntityKind:
     Reads must succeed, since controllers read every kind when they clear a switch.
     """
 
-    def plan(_pipeline: Pipeline, _verb: Verb, _message: object) -> Plan:
+    def plan(_pipeline: PipelineInfo, _verb: Verb, _message: object) -> UpdatePlan:
         raise GRPCError(Status.UNIMPLEMENTED, f"{things} are not supported.")
 
-    async def read(_reader: Reader, _wanted: object) -> AsyncIterator[p4r.Entity]:
+    async def read(_reader: EntityReader, _wanted: object) -> AsyncIterator[p4r.Entity]:
         for entity in list[p4r.Entity]():
             yield entity
 

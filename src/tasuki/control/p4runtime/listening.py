@@ -12,9 +12,9 @@ import contextvars
 from collections.abc import Callable
 
 from tasuki.control.leading.leader import Leader
-from tasuki.control.p4runtime.outbox import Outbox
-from tasuki.control.p4runtime.reading import Reader, Source, sources_with_messages
-from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
+from tasuki.control.p4runtime.outbox import StreamOutbox
+from tasuki.control.p4runtime.reading import QueueReader, QueueSource, sources_with_messages
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.errors import NotFoundError
 from tasuki.wire.p4runtime import calls
 
@@ -35,14 +35,14 @@ class Listening:
 
     def __init__(
         self,
-        switch: Switch,
+        switch: TenantSwitch,
         role: str,
         stream: str,
-        outbox: Outbox,
+        outbox: StreamOutbox,
         on_failure: Callable[[BaseException], None],
     ) -> None:
         self._switch, self._role, self._outbox = switch, role, outbox
-        self.reader = Reader(switch, role, stream, outbox)
+        self.reader = QueueReader(switch, role, stream, outbox)
         self._on_failure = on_failure
         self._has_ended = asyncio.Event()
         self._may_return = False
@@ -94,7 +94,7 @@ class Listening:
                 await self.reader.tell_the_nodes()
 
 
-def set_listener(switch: Switch, role: str, *, listens: bool) -> None:
+def set_listener(switch: TenantSwitch, role: str, *, listens: bool) -> None:
     entries, deployment = switch.leader.entries, switch.found.id
     with contextlib.suppress(NotFoundError):
         others = entries.listeners(deployment) - {role}
@@ -108,12 +108,12 @@ async def expire_unheard_packet_ins(leader: Leader) -> None:
     controller.
     """
 
-    async def tell(source: Source, deployment: str) -> None:
+    async def tell(source: QueueSource, deployment: str) -> None:
         with contextlib.suppress(*PASSING_ERRORS):
             if not leader.entries.listeners(deployment):
                 await source.read(leader, deployment, None)
 
-    telling: dict[tuple[Source, str], asyncio.Task[None]] = {}
+    telling: dict[tuple[QueueSource, str], asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             await asyncio.sleep(_EXPIRE_EVERY_S)

@@ -4,7 +4,7 @@ from finsy.proto import p4r
 
 from tasuki.control.http.access import RequestContext
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.switch import Switch, binding
+from tasuki.control.p4runtime.switch import TenantSwitch, binding
 from tasuki.errors import UnavailableError
 from tasuki.wire.p4runtime import calls
 from tasuki.writes import Repeatable
@@ -18,7 +18,7 @@ async def turn_down_call(context: RequestContext, name: str, call: calls.Call, *
         request, parts = await framing.take_apart(p4r.WriteRequest, encoded, "updates")
     else:
         request, parts = await framing.take_apart(p4r.SetForwardingPipelineConfigRequest, encoded, "config")
-    await turn_down(context, name, Switch.repeatable(call, request, parts), request.election_id)
+    await turn_down(context, name, TenantSwitch.repeatable(call, request, parts), request.election_id)
 
 
 async def turn_down(

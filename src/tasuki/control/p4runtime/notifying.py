@@ -13,16 +13,16 @@ from typing import TypeVar
 
 from finsy.proto import p4r
 
-from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import SLICE_S
-from tasuki.entries import Kind, Space, TableEntry, View, items
+from tasuki.entries import ContentsView, ItemKind, Space, TableEntry, items
 from tasuki.errors import UnavailableError
 from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4.rekeying import decode_key_changes, remembered_keys
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.hits import Hits
 from tasuki.p4runtime.idle import HitCounter, IdleWatch, WatchedRow
-from tasuki.p4runtime.pipeline import Pipeline, Table
+from tasuki.p4runtime.pipeline import PipelineInfo, TableInfo
 from tasuki.wire.p4runtime.externs import HitsQuery
 
 MOST_ROWS_READ_PER_S = 20_000
@@ -36,7 +36,7 @@ Found = TypeVar("Found")
 Offer = Callable[[Sequence[p4r.StreamMessageResponse]], None]
 
 
-async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
+async def watch_idle_rows(switch: TenantSwitch, offer: Offer) -> None:
     """Run until cancelled."""
     watches, is_behind = switch.controllers.idle_watches, False
     while True:
@@ -57,7 +57,9 @@ async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
                 is_behind |= await _sweep(switch, pipeline, table, watches[name], offer)
 
 
-async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWatch, offer: Offer) -> bool:
+async def _sweep(
+    switch: TenantSwitch, pipeline: PipelineInfo, table: TableInfo, watch: IdleWatch, offer: Offer
+) -> bool:
     """Read the counts of each cohort's next rows, and say whether more wait. A silent host ends this."""
 
     async def look(pick: Callable[..., Found], **keys: int) -> Found:
@@ -92,14 +94,14 @@ def _in_notifications(idle: Sequence[WatchedRow]) -> Iterator[tuple[list[Watched
             part, size_bytes = [], 0
 
 
-def _of_table(table: Table, view: View) -> View:
+def _of_table(table: TableInfo, view: ContentsView) -> ContentsView:
     if table.name not in view.schema.tables or view.schema.tables[table.name].keys != table.signature.keys:
         raise UnavailableError("The program has just been replaced.")
     return view
 
 
 async def _find_idle(
-    switch: Switch, table: Table, watch: IdleWatch, rows: Sequence[WatchedRow]
+    switch: TenantSwitch, table: TableInfo, watch: IdleWatch, rows: Sequence[WatchedRow]
 ) -> list[WatchedRow]:
     state, fleet = switch.leader.state, switch.leader.fleet
 
@@ -125,13 +127,15 @@ async def _find_idle(
     )
 
 
-def _notification(table: Table, idle: Sequence[WatchedRow], view: View) -> p4r.StreamMessageResponse:
+def _notification(
+    table: TableInfo, idle: Sequence[WatchedRow], view: ContentsView
+) -> p4r.StreamMessageResponse:
     """Build a notification of the idle rows that were not written or deleted while their counts were read."""
     notification = p4r.IdleTimeoutNotification(timestamp=time.time_ns())
     for watched in idle:
         if view.timed_row(table.name, watched.key) == watched.written:
             row = items.unpack(
-                Space(Kind.ROW, table.name),
+                Space(ItemKind.ROW, table.name),
                 watched.key,
                 items.body_in(watched.written.value),
                 {table.name: table.signature},

@@ -14,9 +14,18 @@ from itertools import chain
 from finsy.proto import p4r
 
 from tasuki import p4
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.control.pacing import Pace
-from tasuki.entries import DefaultAction, Kind, Member, Schema, Space, TableEntry, View, items
+from tasuki.entries import (
+    ContentsView,
+    DefaultAction,
+    ItemKind,
+    ProfileMember,
+    Schema,
+    Space,
+    TableEntry,
+    items,
+)
 from tasuki.entries.edits import SetAside
 from tasuki.entries.updates import Entity
 from tasuki.errors import NotFoundError, OvertakenError
@@ -36,7 +45,7 @@ _Entries = tuple[Schema, Iterable[Entity]]
 
 
 @contextlib.asynccontextmanager
-async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterator[None]:
+async def numbered(switch: TenantSwitch, updates: Iterable[p4r.Update]) -> AsyncIterator[None]:
     """Give a batch's strings their numbers, and reserve the numbers while the context writes the batch.
 
     Once a type's numbers run out, the numbers that no entry has any more are freed.
@@ -52,7 +61,7 @@ async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterat
         yield
 
 
-async def _store_numbers(switch: Switch, updates: Iterable[p4r.Update]) -> None:
+async def _store_numbers(switch: TenantSwitch, updates: Iterable[p4r.Update]) -> None:
     """Raise `OvertakenError` if an edit comes in between, which was checked against the earlier strings."""
     version = switch.deployment.version
     pipeline, wanted, pace = (await switch.config(version)).pipeline, [], Pace()
@@ -73,7 +82,7 @@ async def _store_numbers(switch: Switch, updates: Iterable[p4r.Update]) -> None:
         await switch.leader.change(partial(_store, deployment, version, numbers, types))
 
 
-async def _types_in_kept_versions(switch: Switch, numbers: Numbers, stored: FieldTypes) -> FieldTypes:
+async def _types_in_kept_versions(switch: TenantSwitch, numbers: Numbers, stored: FieldTypes) -> FieldTypes:
     """Return the stored types of the fields that any kept version has.
 
     A field with no stored type has that of the latest version in which its type has strings.
@@ -89,7 +98,7 @@ async def _types_in_kept_versions(switch: Switch, numbers: Numbers, stored: Fiel
 
 
 async def _with_new_strings(
-    switch: Switch, wanted: Sequence[tuple[StringType, bytes]], numbers: Numbers, types: FieldTypes
+    switch: TenantSwitch, wanted: Sequence[tuple[StringType, bytes]], numbers: Numbers, types: FieldTypes
 ) -> Numbers:
     """Only edits and HTTP writes add numbers that no string has, so a search holds until one is made."""
     moment = switch.deployment.version, switch.leader.entries.documents_written[switch.found.id]
@@ -103,7 +112,7 @@ async def _with_new_strings(
     return after if has_all else with_numbers_for(wanted, numbers, in_use, frees=True)[0]
 
 
-async def _numbers_in_use(switch: Switch, numbers: Numbers, types: FieldTypes) -> dict[str, set[int]]:
+async def _numbers_in_use(switch: TenantSwitch, numbers: Numbers, types: FieldTypes) -> dict[str, set[int]]:
     """Return, by type, the numbers in all entries that are present or that an undo can bring back.
 
     An edit moves entries between the two, so the search starts again if one was acknowledged meanwhile.
@@ -131,10 +140,12 @@ async def _numbers_in_use(switch: Switch, numbers: Numbers, types: FieldTypes) -
     return in_use
 
 
-def _present_entries(types: FieldTypes, view: View) -> _Entries:
+def _present_entries(types: FieldTypes, view: ContentsView) -> _Entries:
     schema = view.schema
-    spaces = [Space(Kind.ROW, name) for name, table in schema.tables.items() if _has_strings(table, types)]
-    spaces += [Space(Kind.MEMBER, name) for name in schema.profiles]
+    spaces = [
+        Space(ItemKind.ROW, name) for name, table in schema.tables.items() if _has_strings(table, types)
+    ]
+    spaces += [Space(ItemKind.MEMBER, name) for name in schema.profiles]
     return schema, chain(*map(view.all_in, spaces), [view.default_of(name) for name in schema.tables])
 
 
@@ -162,7 +173,7 @@ def _numbers_in(entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:
                     yield field_name("key", table.name, key.name), part.value
         case DefaultAction(call=p4.Call() as call):
             table, calls = schema.tables[entity.table], (call,)
-        case Member(call=p4.Call() as call):
+        case ProfileMember(call=p4.Call() as call):
             table, calls = schema.tables[schema.profiles[entity.profile].tables[0]], (call,)
         case _:
             return

@@ -18,7 +18,7 @@ Part = tuple[Sequence[Response], Positions]
 """Some packet-ins or digests, and the positions that a controller has reached once it has them."""
 
 
-class _Entry(NamedTuple):
+class _OutboxEntry(NamedTuple):
     """An offered response has no `delivery`. A delivery that is cancelled is not sent."""
 
     response: Response | None
@@ -27,7 +27,7 @@ class _Entry(NamedTuple):
     is_last: bool = False
 
 
-class Outbox:
+class StreamOutbox:
     """The queue of messages for one stream. `wake` is called when there is something to send.
 
     A relay acknowledges what it has passed on. P4Runtime has no such acknowledgement, so any other controller
@@ -36,7 +36,7 @@ class Outbox:
 
     def __init__(self, wake: Callable[[], None]) -> None:
         self._wake = wake
-        self._entries: deque[_Entry] = deque()
+        self._entries: deque[_OutboxEntry] = deque()
         self._offered = self._offered_bytes = 0
         self._is_relayed = self._is_closed = False
         self._confirmed = parcels.new_positions()
@@ -73,7 +73,7 @@ class Outbox:
         """Queue errors or idle time-outs, unless too many are already queued."""
         if self._offered < MOST_OFFERED and self._offered_bytes < MOST_OFFERED_BYTES:
             for response in responses:
-                self._entries.append(_Entry(response, {}))
+                self._entries.append(_OutboxEntry(response, {}))
                 self._count_offered(response, 1)
             self._wake()
 
@@ -84,9 +84,9 @@ class Outbox:
             parts = [([parcels.parcel([each for some, _ in parts for each in some], reached)], reached)]
         delivery = asyncio.get_running_loop().create_future()
         for responses, positions in parts:
-            self._entries.extend(_Entry(response, {}, delivery) for response in responses[:-1])
-            self._entries.append(_Entry(responses[-1] if responses else None, positions, delivery))
-        self._entries.append(_Entry(None, {}, delivery, is_last=True))
+            self._entries.extend(_OutboxEntry(response, {}, delivery) for response in responses[:-1])
+            self._entries.append(_OutboxEntry(responses[-1] if responses else None, positions, delivery))
+        self._entries.append(_OutboxEntry(None, {}, delivery, is_last=True))
         self._wake()
         await delivery
 

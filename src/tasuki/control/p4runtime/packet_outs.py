@@ -29,8 +29,8 @@ from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.control.p4runtime.outbox import Outbox, stream_error
-from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
+from tasuki.control.p4runtime.outbox import StreamOutbox, stream_error
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, TasukiError, UnavailableError
 from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
@@ -59,7 +59,7 @@ _endings: set[asyncio.Task[None]] = set()
 _acceptances = itertools.count()
 
 
-class _Waiting(NamedTuple):
+class _WaitingPacketOut(NamedTuple):
     packet: p4r.PacketOut
     since_s: float
     role: str
@@ -70,7 +70,7 @@ class _Waiting(NamedTuple):
 class PacketOuts:
     """`confirm` is told the number before which all have been handled."""
 
-    def __init__(self, switch: Switch, outbox: Outbox, confirm: Callable[[int], None]) -> None:
+    def __init__(self, switch: TenantSwitch, outbox: StreamOutbox, confirm: Callable[[int], None]) -> None:
         self.sender = secrets.token_hex(16)
         """The name under which they are numbered."""
         self.is_relayed = False
@@ -82,7 +82,7 @@ class PacketOuts:
         """The packet-outs before this number may have entered."""
         self._entrance = Entrance()
         """Where they last entered."""
-        self._waiting: dict[int, _Waiting] = {}
+        self._waiting: dict[int, _WaitingPacketOut] = {}
         self._changed, self._has_sent = asyncio.Condition(), asyncio.Event()
         self._offering = asyncio.Lock()
         self._sending: asyncio.Task[None] | None = None
@@ -119,7 +119,9 @@ class PacketOuts:
             if role is None:
                 raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
             checked = await self._checked(packet)
-            self._waiting[self._next_number] = _Waiting(checked, time.monotonic(), role, next(_acceptances))
+            self._waiting[self._next_number] = _WaitingPacketOut(
+                checked, time.monotonic(), role, next(_acceptances)
+            )
         except GRPCError:
             self._next_number += 1
             await self._note_handled(())

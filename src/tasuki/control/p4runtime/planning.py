@@ -1,7 +1,7 @@
 """Turns the updates of a Write into plans, and says whether the plans still hold.
 
 A plan has positions, widths and cells, which mean something only in the version that it was made for. So it
-is carried out only against a version for which `Planner.confirm` has passed, with no wait in between.
+is carried out only against a version for which `WritePlanner.confirm` has passed, with no wait in between.
 Otherwise the updates are planned again, from their messages.
 
 A message names things by their ids. If an edit gives one of those ids to something else while the Write is
@@ -19,22 +19,22 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.inspection.arrays import CounterWrite
 from tasuki.control.inspection.baselines import Baseline
-from tasuki.control.inspection.register_orders import Request
+from tasuki.control.inspection.register_orders import RegisterRequest
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.kinds import Plan, kind_of
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.kinds import UpdatePlan, kind_of
+from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.control.pacing import BulkPace
 from tasuki.entries import MOST_UPDATES, TableEntry, Verb
 from tasuki.entries.schema import TOO_MANY_KEYS
 from tasuki.errors import OvertakenError
 from tasuki.p4.limits import MAX_MATCH_WORDS
 from tasuki.p4runtime import profiles
-from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.renumbering import ids_in, renumbered_ids
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Release
 from tasuki.wire.p4runtime import calls
-from tasuki.writes import Written
+from tasuki.writes import WriteOutcome
 from tasuki.writes.log import pack_codes, unpack_codes
 
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
@@ -57,11 +57,11 @@ class _Progress(msgspec.Struct, frozen=True, array_like=True):
     baseline: Baseline | None = None
 
 
-class Batch:
+class WriteBatch:
     """The updates of one Write, by their position. Each is in `plans` until it is rejected."""
 
     def __init__(self, size: int, *, is_atomic: bool) -> None:
-        self.plans: dict[int, Plan] = {}
+        self.plans: dict[int, UpdatePlan] = {}
         self.is_atomic = is_atomic
         self.awaited_version = 0
         """The paused version that has the batch's value sets. The batch is answered once it is live."""
@@ -73,7 +73,7 @@ class Batch:
         """The positions at which it inserts a row that it has deleted."""
         self.revision = 0
         """The revision that has its entries, once they are written."""
-        self.of_registers: Request | None = None
+        self.of_registers: RegisterRequest | None = None
         """Names its orders to registers, once it has begun to write those."""
         self._size = size
         self._cleared: set[int] = set()
@@ -142,7 +142,7 @@ class Batch:
         progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version, cleared, baseline)
         return msgspec.msgpack.encode(progress)
 
-    def follow(self, written: Written) -> bool:
+    def follow(self, written: WriteOutcome) -> bool:
         """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
         progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
         self.revision = written.revision
@@ -173,19 +173,23 @@ class Basis:
     """The release that plans are made for, and its pipeline."""
 
     release: Release
-    pipeline: Pipeline
+    pipeline: PipelineInfo
 
     @classmethod
-    async def latest(cls, switch: Switch) -> "Basis":
+    async def latest(cls, switch: TenantSwitch) -> "Basis":
         release = switch.leader.state.target(switch.deployment)
         return cls(release, (await switch.config(release.version)).pipeline)
 
 
-class Planner:
+class WritePlanner:
     """Plans one Write. `basis` is at first the latest version when the Write came."""
 
     def __init__(
-        self, switch: Switch, request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], basis: Basis
+        self,
+        switch: TenantSwitch,
+        request: p4r.WriteRequest,
+        updates: framing.Parts[p4r.Update],
+        basis: Basis,
     ) -> None:
         self.switch, self.request, self.updates, self.basis = switch, request, updates, basis
         self.is_atomic = request.atomicity in ATOMIC
@@ -204,7 +208,7 @@ class Planner:
     async def confirm_latest(self) -> None:
         await self.confirm(self.switch.leader.state.target(self.switch.deployment))
 
-    async def confirm_value_sets(self, batch: Batch) -> None:
+    async def confirm_value_sets(self, batch: WriteBatch) -> None:
         """As `confirm_latest`, for a batch's value sets alone. An edit of anything else does not matter."""
         try:
             await self.confirm_latest()
@@ -220,7 +224,7 @@ class Planner:
         if new.strings or any(new.tables.get(each) != old.tables[each] for each in ids):
             raise OvertakenError(_OVERTAKEN)
 
-    async def plan(self, done: Container[int] = ()) -> Batch:
+    async def plan(self, done: Container[int] = ()) -> WriteBatch:
         """Plan for the latest version. The updates at the positions that are `done` have nothing to do."""
         if not self.is_atomic and self.request.atomicity != self.request.CONTINUE_ON_ERROR:
             raise invalid("The request's atomicity is none that P4Runtime has.")
@@ -230,11 +234,11 @@ class Planner:
             raise GRPCError(
                 Status.UNIMPLEMENTED, "An atomic batch that sets a value set can do nothing else."
             )
-        if any(plan.update is None and plan.settings is None and plan != Plan() for plan in plans):
+        if any(plan.update is None and plan.settings is None and plan != UpdatePlan() for plan in plans):
             raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
         return batch
 
-    async def plan_cells(self) -> Batch:
+    async def plan_cells(self) -> WriteBatch:
         """Plan what is left of a batch whose entries an earlier try has written, perhaps before an edit."""
         batch = await self._plan_each(lambda _, update: _may_set_cells(update))
         for position, update in enumerate(self.updates) if batch.errors else ():
@@ -244,19 +248,19 @@ class Planner:
             ):
                 batch.errors.pop(position, None)  # Its outcome is that of its row, which the receipt has.
         batch.plans = {
-            position: Plan(after=plan.after, counter=plan.counter, register=plan.register)
+            position: UpdatePlan(after=plan.after, counter=plan.counter, register=plan.register)
             for position, plan in batch.plans.items()
         }
         return batch
 
-    async def finish(self, batch: Batch, step: Callable[[], Awaitable[None]]) -> None:
+    async def finish(self, batch: WriteBatch, step: Callable[[], Awaitable[None]]) -> None:
         """Take a step that follows a batch's entries. Whenever it is overtaken, renew its plans and go on."""
         while True:
             with contextlib.suppress(OvertakenError):
                 return await step()
             await self._renew(batch, {at for at, plan in batch.plans.items() if plan.after or plan.register})
 
-    async def _renew(self, batch: Batch, positions: Set[int]) -> None:
+    async def _renew(self, batch: WriteBatch, positions: Set[int]) -> None:
         renewed = await self._plan_each(lambda position, _: position in positions)
         for position in positions:
             plan = renewed.plans.get(position)
@@ -266,7 +270,7 @@ class Planner:
                 aborted = GRPCError(Status.ABORTED, _MEANS_SOMETHING_ELSE)
                 batch.reject(position, renewed.errors.get(position, aborted))
 
-    async def _plan_each(self, is_wanted: Callable[[int, p4r.Update], bool]) -> Batch:
+    async def _plan_each(self, is_wanted: Callable[[int, p4r.Update], bool]) -> WriteBatch:
         self.basis = await Basis.latest(self.switch)
         pipeline, serving = self.basis.pipeline, self.switch.serving
         has_same_cells = serving and serving.build.counter_epoch == self.basis.release.build.counter_epoch
@@ -275,7 +279,7 @@ class Planner:
             self.switch.translator(pipeline),
             renumbered_ids(self._first_pipeline, pipeline),
         )
-        batch, pace = Batch(len(self.updates), is_atomic=self.is_atomic), BulkPace()
+        batch, pace = WriteBatch(len(self.updates), is_atomic=self.is_atomic), BulkPace()
         service = self.basis.release.chain.service
         ports = {each.port for each in (*service.host_ports, service.cpu_port) if each}
         call_count = match_words = update_count = 0
@@ -330,7 +334,7 @@ def _leave_only_the_key(message: object) -> None:
             entry.ClearField(part.name)
 
 
-def _note_style(pipeline: Pipeline, message: object, one_shots: dict[int, bool]) -> None:
+def _note_style(pipeline: PipelineInfo, message: object, one_shots: dict[int, bool]) -> None:
     """A batch's first member or one-shot group decides how its others may program that selector.
 
     A group with members decides nothing, since it fails without them.
@@ -352,7 +356,7 @@ def _may_set_cells(update: p4r.Update) -> bool:
     return kind in ("table_entry", "direct_counter_entry", "counter_entry", "register_entry")
 
 
-def _match_words(pipeline: Pipeline, message: object) -> int:
+def _match_words(pipeline: PipelineInfo, message: object) -> int:
     """Count the words of the match that an entity has, if it is a row or names one."""
     entry = getattr(message, "table_entry", message)
     table = pipeline.tables.get(entry.table_id) if isinstance(entry, p4r.TableEntry) else None

@@ -4,7 +4,7 @@ from finsy.proto import gnmi
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.p4runtime import interfaces
 from tasuki.wire.p4runtime import calls, subscriptions
 from tasuki.wire.p4runtime.calls import Call
@@ -13,7 +13,7 @@ _GNMI_VERSION = "0.10.0"
 _MOST_VALUES = 1 << 14
 
 
-async def capabilities(_switch: Switch, call: Call) -> None:
+async def capabilities(_switch: TenantSwitch, call: Call) -> None:
     calls.parse(gnmi.CapabilityRequest, await calls.receive_request(call))
     model = gnmi.ModelData(name=interfaces.MODEL, organization="OpenConfig working group")
     response = gnmi.CapabilityResponse(
@@ -22,7 +22,7 @@ async def capabilities(_switch: Switch, call: Call) -> None:
     await calls.send(call, response)
 
 
-async def get(switch: Switch, call: Call) -> None:
+async def get(switch: TenantSwitch, call: Call) -> None:
     request = calls.parse(gnmi.GetRequest, await calls.receive_request(call))
     selections = interfaces.select(request.prefix, request.path or [gnmi.Path()], request.encoding)
     if request.type == gnmi.GetRequest.CONFIG:
@@ -38,8 +38,8 @@ async def get(switch: Switch, call: Call) -> None:
     await calls.send_answer(call, gnmi.GetResponse(notification=notifications).SerializeToString())
 
 
-async def subscribe(switch: Switch, call: Call) -> None:
-    async def keep_current(ports: subscriptions.Ports) -> None:
+async def subscribe(switch: TenantSwitch, call: Call) -> None:
+    async def keep_current(ports: subscriptions.PortNumbers) -> None:
         while True:
             ports.note(_ports(switch))
             await switch.watch_access_briefly()
@@ -47,6 +47,6 @@ async def subscribe(switch: Switch, call: Call) -> None:
     await subscriptions.serve(call, keep_current)
 
 
-def _ports(switch: Switch) -> frozenset[int]:
+def _ports(switch: TenantSwitch) -> frozenset[int]:
     release = switch.serving or switch.leader.state.target(switch.deployment)
     return frozenset(port.port for port in release.chain.service.host_ports)

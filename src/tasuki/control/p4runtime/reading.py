@@ -18,10 +18,10 @@ from cachetools import LRUCache
 
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime.gathering import Fetched, Gatherer
-from tasuki.control.p4runtime.outbox import Outbox, Response
-from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
+from tasuki.control.p4runtime.outbox import Response, StreamOutbox
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import Pace
-from tasuki.forwarding.controller_queue import PACKET_IN, Batch, Reading, position_key
+from tasuki.forwarding.controller_queue import PACKET_IN, ListenerBatch, QueueReading, position_key
 from tasuki.p4.program import DIGEST_PREFIX
 from tasuki.rollout import Generation, State
 
@@ -32,7 +32,7 @@ _WAIT_FOR_FORMER_NODES_S = 10.0
 _MOST_QUEUES = 4096
 
 
-class Source(NamedTuple):
+class QueueSource(NamedTuple):
     """Where a queue is: on a node, or in the store since the serial `stored_at`."""
 
     name: str
@@ -44,8 +44,8 @@ class Source(NamedTuple):
         return self.stored_at < math.inf
 
     async def read(
-        self, leader: Leader, deployment: str, reading: Reading | None, wait_s: float = 0.0
-    ) -> Batch:
+        self, leader: Leader, deployment: str, reading: QueueReading | None, wait_s: float = 0.0
+    ) -> ListenerBatch:
         """Tell the queue which roles listen now, and fetch the next messages of one of them."""
         listeners = leader.entries.listeners(deployment)
         if self.is_stored:
@@ -53,30 +53,32 @@ class Source(NamedTuple):
         return await leader.fleet.read_queue(self.name, deployment, listeners, reading, wait_s)
 
 
-def sources_with_messages(state: State, deployment: str) -> set[Source]:
+def sources_with_messages(state: State, deployment: str) -> set[QueueSource]:
     tallies, stored = state.tallies.queues.get(deployment, {}), state.stored_queues_of(deployment)
-    sources = {Source(node, bool(tally.queued_packet_ins)) for node, tally in tallies.items()}
-    return sources | {Source(name, each.summary.has_packet_ins, each.serial) for name, each in stored.items()}
+    sources = {QueueSource(node, bool(tally.queued_packet_ins)) for node, tally in tallies.items()}
+    return sources | {
+        QueueSource(name, each.summary.has_packet_ins, each.serial) for name, each in stored.items()
+    }
 
 
-class Reader:
+class QueueReader:
     """Reads the nodes' queues for one stream.
 
     `stream` is a relay's name for its session, which outlasts leaders, or else a name made for this reader.
     """
 
-    def __init__(self, switch: Switch, role: str, stream: str, outbox: Outbox) -> None:
+    def __init__(self, switch: TenantSwitch, role: str, stream: str, outbox: StreamOutbox) -> None:
         self._switch, self._role, self._stream, self._outbox = switch, role, stream, outbox
         self.gatherer = Gatherer(switch, outbox)
-        self._fetched: dict[Source, Fetched] = {}
+        self._fetched: dict[QueueSource, Fetched] = {}
         # What a stream has fetched from a queue still holds once that queue has moved to the store.
         self._by_queue: LRUCache[str, Fetched] = LRUCache(_MOST_QUEUES)
-        self._wanted: set[Source] = set()
-        self._caught_up: set[Source] = set()
+        self._wanted: set[QueueSource] = set()
+        self._caught_up: set[QueueSource] = set()
 
     async def run(self) -> None:
         """Run until cancelled."""
-        state, following = self._switch.leader.state, dict[Source, asyncio.Task[None]]()
+        state, following = self._switch.leader.state, dict[QueueSource, asyncio.Task[None]]()
         former = self._sources() - self._nodes_of([state.current(self._switch.found.id)])
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.gatherer.send_as_they_fall_due())
@@ -97,22 +99,22 @@ class Reader:
             if isinstance(outcome, BaseException) and not isinstance(outcome, PASSING_ERRORS):
                 raise outcome
 
-    def _sources(self) -> set[Source]:
+    def _sources(self) -> set[QueueSource]:
         """A node that has left the routes is asked for as long as it reports that anything waits."""
         state, deployment = self._switch.leader.state, self._switch.found.id
         return self._nodes_of(state.generations_of(deployment)) | sources_with_messages(state, deployment)
 
-    def _nodes_of(self, generations: Iterable[Generation | None]) -> set[Source]:
+    def _nodes_of(self, generations: Iterable[Generation | None]) -> set[QueueSource]:
         nodes = set()
         for generation in filter(None, generations):
             release = self._switch.leader.state.release(generation.release)
             if release and (port := release.chain.service.cpu_port):
-                nodes.add(Source(port.endpoint, has_packet_ins=True))
+                nodes.add(QueueSource(port.endpoint, has_packet_ins=True))
             hosts = self._switch.hosts_in(generation, lambda table: table.startswith(DIGEST_PREFIX))
-            nodes.update(Source(host.switch, has_packet_ins=False) for host in hosts)
+            nodes.update(QueueSource(host.switch, has_packet_ins=False) for host in hosts)
         return nodes
 
-    async def _follow(self, source: Source, former: Collection[Source]) -> None:
+    async def _follow(self, source: QueueSource, former: Collection[QueueSource]) -> None:
         older = {each for each in self._wanted if each.stored_at < source.stored_at}
         older.update(() if source in former or source.is_stored else former)
         await self._wait_for([each for each in older if each.has_packet_ins == source.has_packet_ins])
@@ -123,7 +125,7 @@ class Reader:
                 batch = await self._ask(source, wait_s=wait_s)
                 await self._pass_on(source, batch)
             except PASSING_ERRORS:
-                batch = Batch("")
+                batch = ListenerBatch("")
                 await asyncio.sleep(_AGAIN_AFTER_S)
             else:
                 if batch.is_last:
@@ -134,7 +136,7 @@ class Reader:
             is_owed_news = batch.must_confirm or not self._outbox.is_all_confirmed
             wait_s = _AGAIN_AFTER_S if is_owed_news else _LONGEST_WAIT_S
 
-    async def _wait_for(self, older: Collection[Source]) -> None:
+    async def _wait_for(self, older: Collection[QueueSource]) -> None:
         """Wait for stored queues, and for nodes that have left the routes. Their messages go first."""
         deadline_s = time.monotonic() + _WAIT_FOR_FORMER_NODES_S
         while (
@@ -144,11 +146,13 @@ class Reader:
                 return
             await asyncio.sleep(_AGAIN_AFTER_S)
 
-    async def _ask(self, source: Source, *, wait_s: float = 0.0, has_ended: bool = False) -> Batch:
+    async def _ask(
+        self, source: QueueSource, *, wait_s: float = 0.0, has_ended: bool = False
+    ) -> ListenerBatch:
         if (fetched := self._fetched.get(source)) is None:
             fetched = self._fetched[source] = self._from(source.name) if source.is_stored else Fetched()
         unusable = frozenset(fetched.unusable)
-        reading = Reading(
+        reading = QueueReading(
             self._role,
             self._stream,
             fetched.queue,
@@ -168,7 +172,7 @@ class Reader:
     def _from(self, queue: str) -> Fetched:
         return self._by_queue.setdefault(queue, Fetched(queue))
 
-    async def _pass_on(self, source: Source, batch: Batch) -> None:
+    async def _pass_on(self, source: QueueSource, batch: ListenerBatch) -> None:
         """A node's last batch may come beside the first from the store, and have the same messages."""
         fetched = self._fetched[source]
         async with fetched.turn:
@@ -180,7 +184,7 @@ class Reader:
             elif batch.messages:
                 await self._deliver_packet_ins(fetched, batch)
 
-    async def _deliver_packet_ins(self, fetched: Fetched, batch: Batch) -> None:
+    async def _deliver_packet_ins(self, fetched: Fetched, batch: ListenerBatch) -> None:
         origins = {message.origin for _, message in batch.messages}
         pipelines = {origin: await self._switch.pipeline_of(origin) for origin in origins}
         translators = {origin: self._switch.translator(each) for origin, each in pipelines.items()}

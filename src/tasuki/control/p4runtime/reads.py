@@ -12,9 +12,9 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.kinds import Reader, kind_of
-from tasuki.control.p4runtime.switch import Switch
-from tasuki.p4runtime.pipeline import Pipeline, chosen
+from tasuki.control.p4runtime.kinds import EntityReader, kind_of
+from tasuki.control.p4runtime.switch import TenantSwitch
+from tasuki.p4runtime.pipeline import PipelineInfo, chosen
 from tasuki.p4runtime.strings import Translator, UnknownStringError
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
@@ -24,20 +24,20 @@ _RESPONSE_BYTES = 256 << 10
 _Entities = framing.Parts[p4r.Entity]
 
 
-async def read(switch: Switch, call: Call) -> None:
+async def read(switch: TenantSwitch, call: Call) -> None:
     """Entities are made only as fast as the controller takes them."""
     request, encoded = await framing.take_apart(
         p4r.ReadRequest, await calls.receive_request(call), "entities"
     )
     switch.require_device(request.device_id)
     version, entities = switch.deployment.version, framing.Parts(p4r.Entity, encoded)
-    with contextlib.closing(Reader(switch, version, (await switch.config(version)).pipeline)) as reader:
+    with contextlib.closing(EntityReader(switch, version, (await switch.config(version)).pipeline)) as reader:
         async with reader.locks:
             await reader.lock(await _arrays_in(reader, entities))
             await _send_entities(reader, entities, call)
 
 
-async def _arrays_in(reader: Reader, entities: _Entities) -> list[str]:
+async def _arrays_in(reader: EntityReader, entities: _Entities) -> list[str]:
     arrays: set[str] = set()
     for wanted in entities:
         with contextlib.suppress(GRPCError):  # The entity fails again when it is read.
@@ -46,7 +46,7 @@ async def _arrays_in(reader: Reader, entities: _Entities) -> list[str]:
     return sorted(arrays)
 
 
-def _arrays_of(pipeline: Pipeline, wanted: object) -> Iterator[str]:
+def _arrays_of(pipeline: PipelineInfo, wanted: object) -> Iterator[str]:
     match wanted:
         case p4r.CounterEntry():
             yield from (each.name for each in chosen(pipeline.counters, wanted.counter_id, "counter"))
@@ -58,11 +58,11 @@ def _arrays_of(pipeline: Pipeline, wanted: object) -> Iterator[str]:
             yield from _direct_counters(pipeline, wanted)
 
 
-def _direct_counters(pipeline: Pipeline, entry: p4r.TableEntry) -> Iterator[str]:
+def _direct_counters(pipeline: PipelineInfo, entry: p4r.TableEntry) -> Iterator[str]:
     return filter(None, (table.counter for table in chosen(pipeline.tables, entry.table_id, "table")))
 
 
-async def _send_entities(reader: Reader, entities: _Entities, call: Call) -> None:
+async def _send_entities(reader: EntityReader, entities: _Entities, call: Call) -> None:
     if reader.pipeline.strings:
         # This pins the entries that the read sees, whose strings all have numbers by now.
         await reader.pick(lambda _: None)
@@ -92,7 +92,7 @@ async def _send_entities(reader: Reader, entities: _Entities, call: Call) -> Non
 
 
 async def _read_translated(
-    reader: Reader, translator: Translator, wanted: p4r.Entity
+    reader: EntityReader, translator: Translator, wanted: p4r.Entity
 ) -> AsyncIterator[p4r.Entity]:
     kind, message = kind_of(wanted)
     try:

@@ -18,9 +18,9 @@ from tasuki.control.http import access, operator_tokens
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import batches, configs, missing, ports, reads, streams
-from tasuki.control.p4runtime.switch import STALL_S, Controllers, Pipelines, Switch
+from tasuki.control.p4runtime.switch import STALL_S, Controllers, Pipelines, TenantSwitch
 from tasuki.digests import digest
-from tasuki.p4runtime.arbitration import Arbiter
+from tasuki.p4runtime.arbitration import Arbitration
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout.wishes import tenancy
 from tasuki.wire.p4runtime import calls, service
@@ -43,13 +43,13 @@ _STATUSES: Mapping[type[Exception], Status] = {
 }
 
 
-async def _capabilities(switch: Switch, call: Call) -> None:
+async def _capabilities(switch: TenantSwitch, call: Call) -> None:
     request = calls.parse(p4r.CapabilitiesRequest, await calls.receive_request(call))
     switch.require_device(request.device_id or switch.device_id)
     await calls.send(call, p4r.CapabilitiesResponse(p4runtime_api_version=service.API_VERSION))
 
 
-_HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
+_HANDLERS: Mapping[Method, Callable[[TenantSwitch, Call], Awaitable[None]]] = {
     service.STREAM: streams.serve,
     service.WRITE: batches.write,
     service.READ: reads.read,
@@ -132,7 +132,9 @@ class P4RuntimeServer:
             raise errors.ForbiddenError(f"The token {caller.name} has only the role {caller.role}.")
         on_admitted()
         arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
-        context = access.RequestContext(caller, self._server, leader, access.Snapshot(), arrived_s, token)
+        context = access.RequestContext(
+            caller, self._server, leader, access.FreshSituation(), arrived_s, token
+        )
         if not (name := calls.header(call, calls.DEPLOYMENT)):
             raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")
         try:
@@ -144,7 +146,9 @@ class P4RuntimeServer:
             raise
         async with context.lasting(), self._controllers_of(leader, deployment.id) as controllers:
             first_sent_s = began_s - age_s if (age_s := calls.age_s(call)) else None
-            switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines, first_sent_s)
+            switch = TenantSwitch(
+                context, deployment, _device_id(call), controllers, self._pipelines, first_sent_s
+            )
             key = calls.header(call, calls.IDEMPOTENCY_KEY) if method in _CHANGES else None
             with leader.entries.keeping_receipt(None, key):
                 async with self._turn(_queue_of(switch, method, call), method, deployment.id):
@@ -229,9 +233,9 @@ class P4RuntimeServer:
     def _inherit(self, leader: Leader, deployment: str) -> Controllers:
         """Begin with the stored election ids, while their holders may still be on their way back."""
         until_s = self._awaited_until_s.get((leader.term.epoch, deployment), leader.began_s + RETURN_WITHIN_S)
-        stored, arbiter = leader.entries, Arbiter()
+        stored, arbiter = leader.entries, Arbitration()
         if time.monotonic() < until_s:
-            arbiter = Arbiter(
+            arbiter = Arbitration(
                 stored.election_ids(deployment),
                 vacant=stored.vacant_roles(deployment),
                 configs=stored.role_configs(deployment),
@@ -253,7 +257,7 @@ class P4RuntimeServer:
             leader.entries.note_election_ids(deployment, awaited, frozenset(), role_configs)
 
 
-def _queue_of(switch: Switch, method: Method, call: Call) -> str | None:
+def _queue_of(switch: TenantSwitch, method: Method, call: Call) -> str | None:
     """Repeats queue apart, since their tenant's other writes may wait for one, or displace its receipt."""
     tenant, key = switch.context.tenant, calls.header(call, calls.IDEMPOTENCY_KEY)
     if tenant and method in _CHANGES and switch.leader.entries.has_receipt(switch.found, key):

@@ -1,7 +1,7 @@
 """A controller's stream: arbitration. See also `packet_outs`, `listening` and `notifying`.
 
 To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
-`_FEEDS` that calls `Outbox.offer`.
+`_FEEDS` that calls `StreamOutbox.offer`.
 """
 
 import asyncio
@@ -18,9 +18,9 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.listening import Listening, set_listener
-from tasuki.control.p4runtime.outbox import Outbox, stream_error
+from tasuki.control.p4runtime.outbox import StreamOutbox, stream_error
 from tasuki.control.p4runtime.packet_outs import INTRODUCE_WITHIN_S, PacketOuts
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.control.pacing import Pace
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.p4runtime.arbitration import election_id_of
@@ -38,10 +38,10 @@ _TIME_TO_REJOIN_S = relay.PROBE_EVERY_S + relay.PROBE_TIMEOUT_S
 _GIVE_UP_EVERY_S = 0.5
 
 
-class Controller:
+class ControllerStream:
     """One open stream."""
 
-    def __init__(self, switch: Switch) -> None:
+    def __init__(self, switch: TenantSwitch) -> None:
         self.switch = switch
         self.highest_known: int | None = None
         self.has_bid = False
@@ -49,7 +49,7 @@ class Controller:
         self.has_left = asyncio.Event()
         self._confirmation: p4r.StreamMessageResponse | None = None
         self._is_owed_standing = False
-        self.outbox = Outbox(self._wake)
+        self.outbox = StreamOutbox(self._wake)
         self.packet_outs = PacketOuts(switch, self.outbox, self._confirm)
         self.listening: Listening | None = None
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
@@ -120,13 +120,15 @@ class Controller:
         self._has_news.set()
 
 
-async def serve(switch: Switch, call: Call) -> None:
-    controller, streams = Controller(switch), switch.controllers.streams
+async def serve(switch: TenantSwitch, call: Call) -> None:
+    controller, streams = ControllerStream(switch), switch.controllers.streams
     highest = calls.header(call, calls.HIGHEST_ELECTION_ID)
     if highest.isdecimal() and len(highest) < 40:
         controller.highest_known = int(highest) % (1 << 128)
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
-    if isinstance(earlier := streams.get(key), Controller):  # The relay has given up the earlier connection.
+    if isinstance(
+        earlier := streams.get(key), ControllerStream
+    ):  # The relay has given up the earlier connection.
         earlier.is_replaced.set()
         _leave(earlier, may_return=True, keeps_listening=True)
     streams[key], is_interrupted = controller, False
@@ -157,7 +159,7 @@ async def serve(switch: Switch, call: Call) -> None:
             del streams[key]
 
 
-async def _hear(controller: Controller, call: Call) -> None:
+async def _hear(controller: ControllerStream, call: Call) -> None:
     """A bad bid ends the stream. Any other bad request is answered with an error message."""
     pace = Pace()
     while (encoded := await calls.receive(call)) is not None:
@@ -173,14 +175,14 @@ async def _hear(controller: Controller, call: Call) -> None:
         await pace.step()
 
 
-async def _take_other(controller: Controller, request: p4r.StreamMessageRequest) -> None:
+async def _take_other(controller: ControllerStream, request: p4r.StreamMessageRequest) -> None:
     if (positions := parcels.acknowledged_in(request)) is None:
         await _unsupported(controller, request)
     else:
         controller.outbox.acknowledge(positions)
 
 
-async def _unsupported(_controller: Controller, request: p4r.StreamMessageRequest) -> None:
+async def _unsupported(_controller: ControllerStream, request: p4r.StreamMessageRequest) -> None:
     if (kind := request.WhichOneof("update")) is None:
         raise invalid("The message is empty.")
     raise GRPCError(Status.UNIMPLEMENTED, f"Messages of the kind `{kind}` are not supported.")
@@ -189,14 +191,14 @@ async def _unsupported(_controller: Controller, request: p4r.StreamMessageReques
 # Arbitration
 
 
-async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> None:
+async def _bid(controller: ControllerStream, request: p4r.StreamMessageRequest) -> None:
     switch, update = controller.switch, request.arbitration
     if controller.has_bid and update.device_id != switch.device_id:
         raise GRPCError(Status.FAILED_PRECONDITION, "A stream keeps its device id.")
     switch.require_device(update.device_id)
     if election_id_of(update) != controller.highest_known:
         await _let_the_holder_return(switch, update)
-    if isinstance(rival := switch.controllers.arbiter.rival(controller, update), Controller):
+    if isinstance(rival := switch.controllers.arbiter.rival(controller, update), ControllerStream):
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(rival.has_left.wait(), _TIME_TO_LEAVE_S)
     if not controller.is_replaced.is_set():
@@ -205,7 +207,7 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
         _note_elections(switch)
 
 
-async def _let_the_holder_return(switch: Switch, update: p4r.MasterArbitrationUpdate) -> None:
+async def _let_the_holder_return(switch: TenantSwitch, update: p4r.MasterArbitrationUpdate) -> None:
     """Delay a new stream's bid for an awaited id. It may be the restarted primary's, or a rival's."""
     while (until_s := switch.controllers.arbiter.holder_awaited_until_s(update)) is not None:
         if time.monotonic() >= until_s - RETURN_WITHIN_S + _TIME_TO_REJOIN_S:
@@ -213,7 +215,7 @@ async def _let_the_holder_return(switch: Switch, update: p4r.MasterArbitrationUp
         await asyncio.sleep(_RETRY_AFTER_S)
 
 
-def _note_elections(switch: Switch) -> None:
+def _note_elections(switch: TenantSwitch) -> None:
     arbiter = switch.controllers.arbiter
     with contextlib.suppress(NotFoundError):
         switch.leader.entries.note_election_ids(
@@ -221,7 +223,7 @@ def _note_elections(switch: Switch) -> None:
         )
 
 
-async def _give_up_on_earlier_primaries(controller: Controller) -> None:
+async def _give_up_on_earlier_primaries(controller: ControllerStream) -> None:
     """Open a role to its other controllers, once its awaited primary can no longer return."""
     switch, arbiter = controller.switch, controller.switch.controllers.arbiter
     while True:
@@ -233,7 +235,7 @@ async def _give_up_on_earlier_primaries(controller: Controller) -> None:
         await asyncio.sleep(_GIVE_UP_EVERY_S)
 
 
-def _leave(controller: Controller, *, may_return: bool, keeps_listening: bool) -> None:
+def _leave(controller: ControllerStream, *, may_return: bool, keeps_listening: bool) -> None:
     controllers = controller.switch.controllers
     was_primary = controllers.arbiter.is_primary(controller)
     if may_return and was_primary:
@@ -247,35 +249,35 @@ def _leave(controller: Controller, *, may_return: bool, keeps_listening: bool) -
 
 
 def _tell(controllers: Iterable[Hashable]) -> None:
-    for controller in cast(Iterable[Controller], controllers):
+    for controller in cast(Iterable[ControllerStream], controllers):
         controller.follow_standing()
         controller.tell_standing()
 
 
-async def _end_when_replaced(controller: Controller) -> None:
+async def _end_when_replaced(controller: ControllerStream) -> None:
     await controller.is_replaced.wait()
     raise GRPCError(Status.ABORTED, "A newer stream has the same idempotency key.")
 
 
-async def _end_when_reading_fails(controller: Controller) -> None:
+async def _end_when_reading_fails(controller: ControllerStream) -> None:
     raise await controller.failure
 
 
 # Idle time-outs and digests
 
 
-async def _notify_of_idle_rows(controller: Controller) -> None:
+async def _notify_of_idle_rows(controller: ControllerStream) -> None:
     """Send idle time-outs. One sweep of the tables serves the primaries of all roles."""
     switch = controller.switch
 
     def offer(responses: Sequence[p4r.StreamMessageResponse]) -> None:
         for receiver in switch.controllers.arbiter.receivers().values():
-            cast(Controller, receiver).outbox.offer(responses)
+            cast(ControllerStream, receiver).outbox.offer(responses)
 
     await switch.controllers.share(partial(notifying.watch_idle_rows, switch, offer))
 
 
-async def _take_digest_ack(controller: Controller, request: p4r.StreamMessageRequest) -> None:
+async def _take_digest_ack(controller: ControllerStream, request: p4r.StreamMessageRequest) -> None:
     switch, ack = controller.switch, request.digest_ack
     if not switch.controllers.arbiter.is_primary(controller):
         raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may acknowledge digests.")
@@ -285,7 +287,7 @@ async def _take_digest_ack(controller: Controller, request: p4r.StreamMessageReq
         controller.listening.reader.gatherer.acknowledge(ack.digest_id, ack.list_id)
 
 
-_REQUESTS: Mapping[str | None, Callable[[Controller, p4r.StreamMessageRequest], Awaitable[None]]] = {
+_REQUESTS: Mapping[str | None, Callable[[ControllerStream, p4r.StreamMessageRequest], Awaitable[None]]] = {
     "arbitration": _bid,
     "packet": lambda controller, request: controller.packet_outs.take(
         request.packet, controller.switch.controllers.arbiter.role_led_by(controller)

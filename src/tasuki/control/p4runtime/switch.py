@@ -22,20 +22,20 @@ from tasuki.control.http.access import RequestContext
 from tasuki.control.inspection.register_orders import Settled
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
-from tasuki.control.tenants.gates import Gates
-from tasuki.entries import View
+from tasuki.control.tenants.gates import NamedLocks
+from tasuki.entries import ContentsView
 from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import Origin
-from tasuki.p4runtime.arbitration import Arbiter
+from tasuki.p4runtime.arbitration import Arbitration
 from tasuki.p4runtime.idle import IdleWatch
-from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
-from tasuki.writes import Repeatable, Written
+from tasuki.writes import Repeatable, WriteOutcome
 
 CACHED_PIPELINES_BYTES = 192 << 20
 PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
@@ -47,7 +47,7 @@ STALL_S = 2.0
 Found = TypeVar("Found")
 
 
-class Host(NamedTuple):
+class SegmentHost(NamedTuple):
     switch: str
     segment: str
 
@@ -79,11 +79,11 @@ class Controllers:
     `inherited_until_s`, and the primaries that have been cut off since until `awaited_until_s`.
     """
 
-    arbiter: Arbiter = field(default_factory=Arbiter)
+    arbiter: Arbitration = field(default_factory=Arbitration)
     streams: dict[str, Hashable] = field(default_factory=dict)
     cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     settled_orders: Settled = field(default_factory=lambda: defaultdict(set))
-    arrays: Gates = field(default_factory=Gates)
+    arrays: NamedLocks = field(default_factory=NamedLocks)
     """By a counter's or a register's name. Reads share one, and a Write that sets cells has it alone."""
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     strings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -163,7 +163,7 @@ def binding(
 
 
 @dataclass(frozen=True, slots=True)
-class Switch:
+class TenantSwitch:
     """`found` is the deployment as it was when the call came."""
 
     context: RequestContext
@@ -213,11 +213,11 @@ class Switch:
         left_out = tables_left_out(latest.chain.warnings if latest else ())
         return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant, left_out)
 
-    async def serving_pipeline(self) -> Pipeline:
+    async def serving_pipeline(self) -> PipelineInfo:
         """Return the serving version's pipeline. Later versions make no digests, and age no rows."""
         return (await self.config(self.serving.version if self.serving else None)).pipeline
 
-    async def pipeline_of(self, origin: Origin) -> Pipeline:
+    async def pipeline_of(self, origin: Origin) -> PipelineInfo:
         """Return the pipeline of a generation, which may be newer or older than the serving version's."""
         state = self.leader.state
         generations = state.generations.by_deployment.get(self.found.id, ())
@@ -229,7 +229,7 @@ class Switch:
             version = (self.serving or state.target(self.deployment)).version
         return (await self.config(version)).pipeline
 
-    async def look(self, pick: Callable[[View], Found]) -> Found:
+    async def look(self, pick: Callable[[ContentsView], Found]) -> Found:
         """Read the entries that packets meet. The tenant's read rate must not delay or end its stream."""
         while True:
             serving = self.serving
@@ -241,7 +241,7 @@ class Switch:
                 if self.serving == serving:
                     raise
 
-    def hosts_in(self, generation: Generation, is_wanted: Callable[[str], bool]) -> Iterator[Host]:
+    def hosts_in(self, generation: Generation, is_wanted: Callable[[str], bool]) -> Iterator[SegmentHost]:
         """Find the copies that a generation's packets may meet, of the segments that have a wanted table."""
         if (release := self.leader.state.release(generation.release)) is None:
             return
@@ -249,7 +249,9 @@ class Switch:
             if any(
                 is_wanted(release.build.sharding.whole_name(table.name)) for table in segment.needs.tables
             ):
-                yield from (Host(copy, segment.id) for copy in copies if copy in generation.routing.lasting)
+                yield from (
+                    SegmentHost(copy, segment.id) for copy in copies if copy in generation.routing.lasting
+                )
 
     def disputed_cells(self, number: int) -> set[tuple[str, int]]:
         """Return each register and value that is another member in a version than in the one that serves."""
@@ -257,7 +259,7 @@ class Switch:
         disputed = version.disputed if version and serving and serving.version < number else ()
         return {(name, n) for (kind, name, *_), numbers in disputed if kind == "register" for n in numbers}
 
-    def translator(self, pipeline: Pipeline) -> Translator:
+    def translator(self, pipeline: PipelineInfo) -> Translator:
         """Return what translates a version's messages, with the strings that have numbers now."""
         state, fields = self.leader.state, pipeline.strings
         numbers, types = state.strings.get(self.found.id, {}), state.string_types.get(self.found.id, {})
@@ -279,7 +281,7 @@ class Switch:
         bare.ClearField("election_id")
         return Repeatable.of(key, encode([bare.DESCRIPTOR.name, bare.SerializeToString(), *parts]))
 
-    def require_own(self, earlier: Written | None) -> None:
+    def require_own(self, earlier: WriteOutcome | None) -> None:
         """Raise if what is left of a repeated request was meant for a deployment that has been deleted."""
         if earlier and earlier.is_a_predecessors:
             raise NotFoundError(f"{self.found.name} was deleted while this was under way. This is another.")

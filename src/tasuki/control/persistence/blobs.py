@@ -7,17 +7,17 @@ from operator import attrgetter
 
 from cachetools import LRUCache
 
-from tasuki.entries.large_files import Stored, texts_named_in
+from tasuki.entries.large_files import StoredDocument, texts_named_in
 from tasuki.rollout import AdminState, Release, State, Version, version_key
 from tasuki.rollout.model.indexed import differences, inverted
 from tasuki.rollout.wishes import tenancy
-from tasuki.store import Term
+from tasuki.store import LeaderTerm
 
 CACHE_BYTES = 512 << 20
 
 
 class Blobs:
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: LeaderTerm) -> None:
         self._term = term
         self._cache: LRUCache[str, bytes] = LRUCache(CACHE_BYTES, getsizeof=len)
         self._held: Counter[str] = Counter()
@@ -32,10 +32,10 @@ class Blobs:
         self._remember(digest, content)
         return content
 
-    async def get_with_texts(self, digest: str) -> Stored:
+    async def get_with_texts(self, digest: str) -> StoredDocument:
         """Get a version's document, and the texts of its rows if they are in chunks."""
         document = await self.get(digest)
-        return Stored(document, await self.get(name) if (name := texts_named_in(document)) else b"")
+        return StoredDocument(document, await self.get(name) if (name := texts_named_in(document)) else b"")
 
     def cached(self, digest: str) -> bytes | None:
         return self._cache.get(digest)

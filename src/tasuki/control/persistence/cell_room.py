@@ -10,7 +10,7 @@ from contextlib import contextmanager
 import structlog
 
 from tasuki.rollout import CellsRead, State
-from tasuki.store import Term
+from tasuki.store import LeaderTerm
 
 _SHARE_WITH_CELLS = 15 / 16
 """Cells that only switches have may take some of the room that entries and backups must leave."""
@@ -23,7 +23,7 @@ log = structlog.get_logger()
 
 
 class CellRoom:
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: LeaderTerm) -> None:
         self._term = term
         self._reserved_bytes = 0
         self._turned_away: set[str] = set()

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Protocol
 
-from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.rollout import Build, Deployment, Release, Stage, State, version_key
 from tasuki.rollout.model.deployment_records import Version
 from tasuki.writes import log
@@ -31,7 +31,7 @@ class Conversion:
     stored: Mapping[str, bytes]
     state: State
     deployment: Deployment
-    written: log.Stored
+    written: log.StoredWrites
     changes: dict[str, bytes | None] = field(default_factory=dict)
 
     def version(self, number: int) -> Version | None:
@@ -59,6 +59,6 @@ class Conversion:
     def replace_version(self, version: Version) -> None:
         self.state.versions[version_key(version.deployment, version.number)] = version
 
-    async def request_of(self, version: Version) -> Request:
+    async def request_of(self, version: Version) -> ParsedRequest:
         body = await self.blobs.get_blob(version.document)
         return await asyncio.to_thread(read_request, self.deployment.name, body)

@@ -13,7 +13,7 @@ from tasuki.control.persistence.conversion import Conversion
 from tasuki.control.persistence.old_entries import SET_BY_A_CONTROLLER
 from tasuki.digests import digest
 from tasuki.forwarding import Register
-from tasuki.forwarding.pages import Page, Presets, Shape, cast_presets, presets_of
+from tasuki.forwarding.pages import DeclaredShape, Page, Presets, cast_presets, presets_of
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.p4.access import signed_registers
 from tasuki.p4.presets import write_presets
@@ -54,7 +54,7 @@ async def hand_on_cells_of_forgotten_release(conversion: Conversion) -> None:
     for register in target.build.registers:
         name, array = register.name, program.arrays.get(register.name)
         if array and name in keys and not p4.is_added(name) and register.id not in state.saved_cells:
-            shape = Shape(array.bits, array.size, signs.get(name, False))
+            shape = DeclaredShape(array.bits, array.size, signs.get(name, False))
             had = presets_of(
                 presets.get(name, {}) if await _presets(conversion, target.build, register) else {}
             )

@@ -9,13 +9,22 @@ import msgspec
 from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.conversion import Conversion
-from tasuki.entries import Catalog, CheckedUpdate, Contents, Kind, Space, TableEntry, Transaction, View
+from tasuki.entries import (
+    Catalog,
+    CheckedUpdate,
+    Contents,
+    ContentsView,
+    ItemKind,
+    Space,
+    TableEntry,
+    Transaction,
+)
 from tasuki.entries.items import ORDER_BITS, encode
 from tasuki.entries.masks import visible_part
 from tasuki.entries.merging import writes_in
 from tasuki.entries.updates import Update, Verb
 from tasuki.errors import InputError, NotFoundError
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 from tasuki.p4 import signature_of
 from tasuki.rollout import Release, version_key
 from tasuki.rollout.model.deployment_records import Version
@@ -128,7 +137,7 @@ async def _what_it_had_kept(conversion: Conversion, version: Version) -> str:
         return ""
     encoded, snapshot = [await conversion.blobs.get_blob(each) for each in started_from]
     catalog = Catalog.decode(encoded)
-    records, _ = msgspec.msgpack.decode(snapshot, type=tuple[list[Record], int])
+    records, _ = msgspec.msgpack.decode(snapshot, type=tuple[list[FeedRecord], int])
     contents = await in_steps(replay(catalog, records))
     kept = await in_steps(writes_in(contents, catalog.schema, await _given_by(conversion, version.file)))
     return (await conversion.blobs.put_blobs([encode(kept)]))[0] if kept.writes else ""
@@ -164,13 +173,13 @@ async def _given_by(conversion: Conversion, document: str) -> Catalog:
     return Catalog.decode(await asyncio.to_thread(catalog_of, conversion.deployment.name, body))
 
 
-def _without_hidden_bits(contents: Contents, catalog: Catalog, revision: int) -> Record:
+def _without_hidden_bits(contents: Contents, catalog: Catalog, revision: int) -> FeedRecord:
     """Where a table has a row without its hidden bits already, that one stays."""
     schema, transaction = catalog.schema, Transaction(contents)
     for name, table in schema.tables.items():
         if table.has_const_entries or all(key.mask is None for key in table.keys):
             continue
-        for row in list(View(schema, contents).all_in(Space(Kind.ROW, name))):
+        for row in list(ContentsView(schema, contents).all_in(Space(ItemKind.ROW, name))):
             if not isinstance(row, TableEntry):
                 continue
             parts = zip(row.match, table.keys, strict=True)

@@ -17,12 +17,12 @@ from tasuki.control.compiling.key_changes import correct_key_changes, inherit_ke
 from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.conversion import BlobStore, Conversion
 from tasuki.digests import digest
-from tasuki.entries import Catalog, Change, Contents, Kind, Schema, Space, items, starting_entries
+from tasuki.entries import Catalog, Contents, ItemChange, ItemKind, Schema, Space, items, starting_entries
 from tasuki.entries.banks import dump_bank
-from tasuki.entries.edits import Edit, Merged, Mode, Successors
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, Successors
 from tasuki.entries.merging import merge
 from tasuki.entries.rows import Rows, rows_in
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 from tasuki.p4.rekeying import KeyChange, are_numbered_alike
 from tasuki.rollout import Build, Release, State
 from tasuki.writes import log
@@ -30,7 +30,7 @@ from tasuki.writes.replaying import replay
 
 
 @dataclass(frozen=True, slots=True)
-class _Entries:
+class _ReleaseEntries:
     """A release's base, and its entries after its log."""
 
     catalog: Catalog
@@ -50,10 +50,10 @@ class _Renumbering:
         body = items.Body((), items.pack_calls([p4.Call(call.action, (*rates, self.cells.get(cell, cell)))]))
         return self.keys[key], items.value_of(items.order_in(value), items.encode_body(body))
 
-    def change(self, change: Change) -> Change:
+    def change(self, change: ItemChange) -> ItemChange:
         if change.value is None:
-            return Change(self.keys[change.key], None, change.is_new)
-        return Change(*self.item(change.key, change.value), change.is_new)
+            return ItemChange(self.keys[change.key], None, change.is_new)
+        return ItemChange(*self.item(change.key, change.value), change.is_new)
 
 
 async def follow_waiting_keys(conversion: Conversion) -> None:
@@ -81,7 +81,7 @@ async def follow_waiting_keys(conversion: Conversion) -> None:
         body, merged = corrected, await _merged(name, corrected, old, new)
     schema, records = merged.catalog.schema, conversion.written.logs[target.build.lineage].records
     renumberings = {
-        Space(Kind.ROW, table.rates_table): await _renumbering(table, merged, old, new, records)
+        Space(ItemKind.ROW, table.rates_table): await _renumbering(table, merged, old, new, records)
         for table in schema.tables.values()
         if table.key_changes and table.rates_table
     }
@@ -115,13 +115,13 @@ def _with_changes_between(old: Schema, new: Schema, body: bytes) -> bytes | None
     return msgspec.json.encode({**keys, "key_changes": changes}) if changes else None
 
 
-async def _entries_of(blobs: BlobStore, release: Release, stored: log.Stored) -> _Entries:
+async def _entries_of(blobs: BlobStore, release: Release, stored: log.StoredWrites) -> _ReleaseEntries:
     catalog = Catalog.decode(await blobs.get_blob(release.build.catalog))
     records = stored.logs[release.build.lineage].records
-    return _Entries(catalog, await in_steps(replay(catalog, records)))
+    return _ReleaseEntries(catalog, await in_steps(replay(catalog, records)))
 
 
-async def _merged(name: str, body: bytes, old: _Entries, new: _Entries) -> Merged:
+async def _merged(name: str, body: bytes, old: _ReleaseEntries, new: _ReleaseEntries) -> Merged:
     """Work out which row of the waiting version succeeds which, under the `key_changes` of `body`."""
     rekeyed = Catalog.schema_in(await asyncio.to_thread(catalog_of, name, body)).tables
     tables = {
@@ -129,14 +129,20 @@ async def _merged(name: str, body: bytes, old: _Entries, new: _Entries) -> Merge
         for each in new.catalog.schema.tables.values()
     }
     given = Catalog(replace(new.catalog.schema, tables=tables), new.contents.spaces)
-    return await in_steps(merge(old.catalog, old.contents, Edit(Mode.REPLACE, given, given, old.catalog)))
+    return await in_steps(
+        merge(old.catalog, old.contents, EntriesEdit(Mode.REPLACE, given, given, old.catalog))
+    )
 
 
 async def _renumbering(
-    table: p4.TableSignature, merged: Merged, old: _Entries, new: _Entries, records: Sequence[Record]
+    table: p4.TableSignature,
+    merged: Merged,
+    old: _ReleaseEntries,
+    new: _ReleaseEntries,
+    records: Sequence[FeedRecord],
 ) -> _Renumbering:
     """Number the rates of each row that the waiting version has had. A row gets its predecessor's cell."""
-    space, unchanged = Space(Kind.ROW, table.name), new.catalog.schema.tables[table.name]
+    space, unchanged = Space(ItemKind.ROW, table.name), new.catalog.schema.tables[table.name]
     written = (items.decode_changes(each.changes[space]) for each in records if space in each.changes)
     keys = {
         items.rates_key(items.state_id(key, unchanged)): items.rates_key(items.state_id(key, table))
@@ -158,12 +164,12 @@ def _moved_cells(before: Rows, after: Rows, successors: Successors, cell_count: 
     return moves | dict(zip(sorted(taken - moves.keys()), sorted(moves.keys() - taken), strict=True))
 
 
-def _renumbered(record: Record, renumberings: Mapping[Space, _Renumbering]) -> Record:
+def _renumbered(record: FeedRecord, renumberings: Mapping[Space, _Renumbering]) -> FeedRecord:
     changes = dict(record.changes)
     for space in renumberings.keys() & changes.keys():
         renumbering, logged = renumberings[space], items.decode_changes(changes[space])
         changes[space] = items.encode([renumbering.change(c) for c in logged if c.key in renumbering.keys])
-    return Record(record.revision, changes)
+    return FeedRecord(record.revision, changes)
 
 
 async def _rebuilt(blobs: BlobStore, build: Build, catalog: Catalog, rates_tables: set[str]) -> Build:

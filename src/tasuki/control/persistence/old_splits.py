@@ -3,7 +3,7 @@
 import asyncio
 from dataclasses import replace
 
-from tasuki.control.compiling.request import Request
+from tasuki.control.compiling.request import ParsedRequest
 from tasuki.control.persistence.conversion import Conversion
 from tasuki.errors import UnsupportedError
 from tasuki.p4 import BUCKETS_PREFIX, LATER_CLONES, RATES_PREFIX, drops_later_clones
@@ -24,7 +24,7 @@ async def note_wrong_splits(conversion: Conversion) -> None:
                 conversion.replace_build(release, replace(release.build, is_wrong=True))
 
 
-def was_misread(request: Request, build: Build) -> bool:
+def was_misread(request: ParsedRequest, build: Build) -> bool:
     """Say whether a program has anything that the compilers before the first sound one got wrong."""
     cut = (*build.sharding.tables, *build.sharding.arrays)
     if any(name.startswith((RATES_PREFIX, BUCKETS_PREFIX)) for name in cut):

@@ -24,7 +24,7 @@ from tasuki.control.persistence import (
 )
 from tasuki.control.persistence.conversion import BlobStore, Conversion
 from tasuki.errors import UnavailableError
-from tasuki.rollout.model.state import Event
+from tasuki.rollout.model.state import TimelineEvent
 from tasuki.writes import log as write_log
 
 Step = Callable[[Conversion], Awaitable[None]]
@@ -73,7 +73,7 @@ async def changes_to_open(
     logs = await asyncio.to_thread(write_log.load, migrated)
     without_files = {version.deployment for version in before.versions.values() if not version.file}
     for name in before.deployments:
-        written = logs.get(name, write_log.Stored())
+        written = logs.get(name, write_log.StoredWrites())
         for step in _steps_from(stored_schema, lacks_files=name in without_files):
             conversion = Conversion(blobs, stored, state.draft(), state.deployments[name], written)
             try:
@@ -103,4 +103,4 @@ def _hold_back(conversion: Conversion, fault: str, now_s: float) -> None:
     if conversion.waiting_edit():
         conversion.state.deployments[deployment.id] = replace(deployment, paused=True)
         message += " Its rollout is paused. Run `tasuki apply --force` on its file, and then resume it."
-    conversion.state.record(Event(now_s, FAULT, message, deployment=deployment.id))
+    conversion.state.record(TimelineEvent(now_s, FAULT, message, deployment=deployment.id))

@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from tasuki.control.persistence.blobs import named_by_tenant
 from tasuki.errors import QuotaError
 from tasuki.rollout import State
-from tasuki.store import Term
+from tasuki.store import LeaderTerm
 
 _TENANTS_SHARE, _OPERATORS_SHARE = 1 / 2, 3 / 4
 _SHARE_WITH_A_CHECKPOINT = 7 / 8
@@ -23,7 +23,7 @@ _SMALL_SHARE = 1 / 8192
 
 
 def require_room(
-    term: Term, tenant: str | None, added_bytes: int = 0, *, in_the_ledger: bool = False
+    term: LeaderTerm, tenant: str | None, added_bytes: int = 0, *, in_the_ledger: bool = False
 ) -> None:
     """Raise if the store is too full for this caller to add to it. None is the operator.
 
@@ -38,7 +38,7 @@ def require_room(
 
 
 def require_room_for_version(
-    term: Term, state: State, tenant: str | None, blobs: Mapping[str, bytes]
+    term: LeaderTerm, state: State, tenant: str | None, blobs: Mapping[str, bytes]
 ) -> None:
     """Raise if a version with these blobs, by their digests, would take more than its author may have."""
     added_bytes = sum(len(blob) for digest, blob in blobs.items() if not term.holds_blob(digest))
@@ -55,6 +55,6 @@ def require_room_for_version(
         )
 
 
-def room_for_deleted_bytes(term: Term) -> int:
+def room_for_deleted_bytes(term: LeaderTerm) -> int:
     """Return how much one owner's deleted deployments may take. Its latest deletion may take more."""
     return int(_DELETED_SHARE * term.usage.capacity_bytes)

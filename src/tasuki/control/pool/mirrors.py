@@ -21,7 +21,7 @@ from tasuki.rollout import (
     ExplicitRoutes,
     Generation,
     Memory,
-    Node,
+    NodeRecord,
     Observed,
     Policy,
     Release,
@@ -42,7 +42,7 @@ _REPORTS, _CHARGES = "reports", "charges"
 # These consist of thousands of small ones, which MessagePack takes ten times faster than pickle. Each is
 # encoded once, and decoded once by any process that still has it when it comes again.
 
-_LARGE_RECORDS = (Chain, ExplicitRoutes, Node, Occupancy, Placement, RouteJob, Routing)
+_LARGE_RECORDS = (Chain, ExplicitRoutes, NodeRecord, Occupancy, Placement, RouteJob, Routing)
 _FREQUENT_RECORDS: Mapping[type, list[str]] = {
     kind: [each.name for each in fields(kind)]
     for kind in (Absence, Build, Deployment, Generation, Release, Ride)
@@ -125,7 +125,7 @@ class Changes(NamedTuple):
         return cast(Table, table)
 
 
-class Update(NamedTuple):
+class MirrorUpdate(NamedTuple):
     """The difference between two situations. Unchanged tables and an unchanged policy are left out."""
 
     changes: Mapping[str, Changes]
@@ -143,7 +143,7 @@ class Sent:
         self._policy: Policy | None = None
         self._tables: dict[str, Mapping[Any, object]] = {}
 
-    def update_to(self, outline: Situation) -> Update:
+    def update_to(self, outline: Situation) -> MirrorUpdate:
         """Work out what the mirror lacks, and take it as sent."""
         tables = {name: getattr(outline.state, name) for name in OUTLINED_TABLES}
         tables[_REPORTS] = outline.observed.reports
@@ -151,7 +151,7 @@ class Sent:
         changes = {name: each for name, each in changes.items() if each.is_from_scratch or each.records}
         policy = None if outline.policy is self._policy else outline.policy
         self.serial, self._policy = outline.state.serial, outline.policy
-        return Update(changes, outline.observed.down, self.serial, outline.now_s, policy)
+        return MirrorUpdate(changes, outline.observed.down, self.serial, outline.now_s, policy)
 
     def update_charges_to(self, charges: Mapping[str, Occupancy]) -> Changes:
         """Return the update for a router, which needs only the charges."""
@@ -185,7 +185,7 @@ class Mirror:
         self._charges = changes.applied_to(self._charges)
         return self._charges
 
-    def after(self, update: Update) -> Situation:
+    def after(self, update: MirrorUpdate) -> Situation:
         tables: dict[str, Any] = {
             _REPORTS: self._reports,
             **{name: getattr(self._state, name) for name in OUTLINED_TABLES},

@@ -26,7 +26,7 @@ import structlog
 from cachetools import FIFOCache
 
 from tasuki import priorities
-from tasuki.control.pool.mirrors import Changes, Mirror, Sent, Update
+from tasuki.control.pool.mirrors import Changes, Mirror, MirrorUpdate, Sent
 from tasuki.control.pool.worker import OnInterim, Worker, WorkerLostError, WorkerNotStartedError
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
@@ -63,7 +63,7 @@ log = structlog.get_logger()
 
 
 @dataclass(eq=False, slots=True)
-class _Member:
+class _PoolMember:
     worker: Worker
     kind: Kind
     sent: Sent = field(default_factory=Sent)
@@ -74,7 +74,7 @@ class _Member:
 class HeadStart:
     """A job that fills a splitter's memo for a later job."""
 
-    member: _Member
+    member: _PoolMember
     owner: _Owner
     work: asyncio.Task[None]
 
@@ -102,9 +102,9 @@ class Workers:
         self._fabric = pickle.dumps(replace(fabric))
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__, *preload])
-        self._members: set[_Member] = set()
+        self._members: set[_PoolMember] = set()
         self._alive: Counter[Kind] = Counter()
-        self._idle: dict[Kind, list[_Member]] = defaultdict(list)
+        self._idle: dict[Kind, list[_PoolMember]] = defaultdict(list)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._splitting = {is_urgent: asyncio.Semaphore(self.splitters) for is_urgent in (False, True)}
         self._routing = asyncio.Semaphore(self._routers)
@@ -297,7 +297,7 @@ class Workers:
             raise UnavailableError("The leader's workers were replaced. Nothing has changed. Send it again.")
         return job.result()
 
-    async def _run_on_mirror(self, member: _Member, job: SituationJob) -> Any:
+    async def _run_on_mirror(self, member: _PoolMember, job: SituationJob) -> Any:
         try:
             update = member.sent.update_to(job.outline)
             outcome, faults = await self._run_on(member, partial(_work_on, update, job.work))
@@ -309,7 +309,7 @@ class Workers:
         return outcome
 
     async def _run_on(
-        self, member: _Member, job: Callable[[], Result], on_interim: OnInterim | None = None
+        self, member: _PoolMember, job: Callable[[], Result], on_interim: OnInterim | None = None
     ) -> Result:
         try:
             return await member.worker.run(job, on_interim)
@@ -327,11 +327,11 @@ class Workers:
 
     # Members
 
-    def _take(self, kind: Kind) -> _Member:
+    def _take(self, kind: Kind) -> _PoolMember:
         """Take the worker that became idle last, whose caches are the warmest, or else start a new one."""
         return self._idle[kind].pop() if self._idle[kind] else self._new_member(kind)
 
-    def _take_for(self, owner: _Owner | None, kind: Kind) -> _Member:
+    def _take_for(self, owner: _Owner | None, kind: Kind) -> _PoolMember:
         """Take the idle splitter that worked for this owner last, or else the one with the fewest memos."""
         if owner is None:
             return self._take(kind)
@@ -343,13 +343,13 @@ class Workers:
         member.worked_for_s[owner] = time.monotonic()
         return member
 
-    def _new_member(self, kind: Kind) -> _Member:
-        member = _Member(Worker(self._context, partial(_set_up, self._fabric, kind)), kind)
+    def _new_member(self, kind: Kind) -> _PoolMember:
+        member = _PoolMember(Worker(self._context, partial(_set_up, self._fabric, kind)), kind)
         self._members.add(member)
         self._alive[kind] += 1
         return member
 
-    def _dismiss(self, member: _Member) -> None:
+    def _dismiss(self, member: _PoolMember) -> None:
         member.worker.close()
         self._members.remove(member)
         self._alive[member.kind] -= 1
@@ -417,7 +417,7 @@ def _prepare() -> None:
 
 
 def _work_on(
-    update: Update, work: Callable[[Situation], Result]
+    update: MirrorUpdate, work: Callable[[Situation], Result]
 ) -> tuple[Result, list[tuple[str | None, str]]]:
     situation = _mirror().after(update)
     outcome = work(situation)

@@ -23,17 +23,17 @@ from tasuki.entries import (
     MOST_UPDATES,
     Catalog,
     CheckedUpdate,
+    ContentsView,
     Schema,
     Space,
     Update,
-    View,
     read_write,
 )
 from tasuki.entries.drift import Drift
-from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving, SetAside
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.keeping import rates_of_direct_meters
-from tasuki.entries.runs import Checked, Run, count_updates
+from tasuki.entries.runs import Checked, UpdateRun, count_updates
 from tasuki.errors import (
     DeposedError,
     InputError,
@@ -45,8 +45,17 @@ from tasuki.p4.metering.buckets import BUCKETS_PREFIX
 from tasuki.rollout import Build, Deployment, Release, Situation
 from tasuki.rollout.wishes import intent
 from tasuki.split import tables_left_out
-from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, writer
+from tasuki.store import LeaderTerm
+from tasuki.writes import (
+    DeploymentWrites,
+    KeptEntries,
+    Rates,
+    Repeatable,
+    Write,
+    WriteOutcome,
+    Writer,
+    writer,
+)
 from tasuki.writes.rates import ByteRates
 
 LARGEST_INLINE_BYTES = 16 << 10
@@ -61,7 +70,7 @@ Confirm = Callable[[Release], Awaitable[None]]
 
 
 @dataclass(frozen=True, slots=True)
-class Reading(Generic[Found]):
+class EntriesReading(Generic[Found]):
     """What was found in a version's entries, with all writes up to `revision`."""
 
     version: int
@@ -69,7 +78,7 @@ class Reading(Generic[Found]):
     found: Found
 
 
-class Entries:
+class LiveEntries:
     """Access to entries during one leader's term.
 
     Deployments go by their full names, and callers must have checked the client's rights.
@@ -77,7 +86,7 @@ class Entries:
 
     def __init__(
         self,
-        term: Term,
+        term: LeaderTerm,
         stored: Mapping[str, bytes],
         situation: Situation,
         *,
@@ -107,7 +116,7 @@ class Entries:
 
     async def write(
         self, name: str, updates: Sequence[Update], how: Write, confirm: Confirm, tenant: str | None = None
-    ) -> Written:
+    ) -> WriteOutcome:
         """Return once the updates that were not rejected are durable and live.
 
         `how` carries the write's options, and no updates.
@@ -118,8 +127,8 @@ class Entries:
         return await self._write(name, partial(check_each, updates), how, tenant, confirm)
 
     async def write_runs(
-        self, name: str, runs: Sequence[Run], how: Write, confirm: Confirm, tenant: str | None
-    ) -> Written:
+        self, name: str, runs: Sequence[UpdateRun], how: Write, confirm: Confirm, tenant: str | None
+    ) -> WriteOutcome:
         """As `write`, for updates that are sound in each release for which `confirm` passes."""
 
         async def check(_: Schema) -> Checked:
@@ -135,7 +144,7 @@ class Entries:
         tenant: str | None,
         idempotency_key: str | None,
         age_s: float = 0.0,
-    ) -> Written:
+    ) -> WriteOutcome:
         """Make an all-or-nothing write that is given in JSON. Raises `InputError` for an unsound row.
 
         It does not wait for ports that are cut off, and names them instead.
@@ -145,7 +154,7 @@ class Entries:
             if len(document) <= LARGEST_INLINE_BYTES:
                 return read_write(document, schema)
             packed = await self._workers.run(partial(read_packed, document, schema.encoded), tenant)
-            runs, updates = msgspec.msgpack.decode(packed, type=tuple[list[Run], list[CheckedUpdate]])
+            runs, updates = msgspec.msgpack.decode(packed, type=tuple[list[UpdateRun], list[CheckedUpdate]])
             return runs or updates
 
         repeatable = self._repeatable(document, tenant, idempotency_key)
@@ -172,7 +181,7 @@ class Entries:
 
     async def earlier_answer(
         self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0, where_reachable: bool = False
-    ) -> Written | None:
+    ) -> WriteOutcome | None:
         """Return what the same request wrote before, once that is live, whatever the program is by now.
 
         Raise if it was first sent so long ago, by its `age_s`, that its receipt may be gone.
@@ -258,8 +267,13 @@ class Entries:
         await self._writing.wait(self._writer.deployment(deployment), live=0)
 
     async def read(
-        self, name: str, pick: Callable[[View], Found], *, of: Release | None = None, is_charged: bool = True
-    ) -> Reading[Found]:
+        self,
+        name: str,
+        pick: Callable[[ContentsView], Found],
+        *,
+        of: Release | None = None,
+        is_charged: bool = True,
+    ) -> EntriesReading[Found]:
         """Look at the entries of the latest version, or `of` another that serves, with all answered writes.
 
         The caller must have confirmed that this orchestrator leads. What the leader reads at a pace of its
@@ -272,14 +286,16 @@ class Entries:
             if release.serial not in [each.serial for each in writes.releases]:
                 raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
             view = writes.view(release)
-            reading = Reading(release.version, writes.revision, pick(view))
+            reading = EntriesReading(release.version, writes.revision, pick(view))
         if is_charged:
             await self.pay_for_listing(deployment, view.listed)
         if reading.revision > writes.feeding.revision:
             await self._writing.wait(writes, live=0)
         return reading
 
-    async def inspect(self, deployment: Deployment, look: Callable[[View], None], confirm: Confirm) -> None:
+    async def inspect(
+        self, deployment: Deployment, look: Callable[[ContentsView], None], confirm: Confirm
+    ) -> None:
         """As `read`, for the checks that were planned with a write."""
         while True:
             release = self._writer.deployment(deployment.id).latest
@@ -292,7 +308,7 @@ class Entries:
         if writes.revision > writes.feeding.revision:
             await self._writing.wait(writes, live=0)
 
-    async def read_each(self, deployment: Deployment, pick: Callable[[View], Found]) -> list[Found]:
+    async def read_each(self, deployment: Deployment, pick: Callable[[ContentsView], Found]) -> list[Found]:
         """Look at the entries of each version that may serve, and return once what was seen is durable."""
         async with self._opened(deployment) as writes:
             found, revision = [pick(writes.view(release)) for release in writes.releases], writes.revision
@@ -356,12 +372,12 @@ class Entries:
         self,
         deployment: Deployment,
         origin: int,
-        edit: Edit,
+        edit: EntriesEdit,
         serving: tuple[int, Catalog] | None,
         *,
         dry: bool,
-    ) -> tuple[Merged, Kept | None]:
-        """Work out a coming version's entries. There is no `Kept` if it has misfits, or keeps nothing.
+    ) -> tuple[Merged, KeptEntries | None]:
+        """Work out a coming version's entries. There is no `KeptEntries` if it has misfits, or keeps nothing.
 
         `serving` has the number and the file of an earlier version that serves. Its rows are read in the same
         turn as the origin's, since a write that only one of them showed would be undone.
@@ -392,7 +408,7 @@ class Entries:
                 lineage = await in_steps(writes.begin_admission(origin, merged))
         if not dry:
             await self._writing.wait(writes, live=0)
-        return merged, Kept(lineage, merged.catalog.encode(), clones)
+        return merged, KeptEntries(lineage, merged.catalog.encode(), clones)
 
     async def clones_to_keep(
         self, deployment: Deployment, origin: int, schema: Schema, left_out: Set[str]
@@ -492,7 +508,7 @@ class Entries:
         how: Write,
         tenant: str | None,
         confirm: Confirm | None = None,
-    ) -> Written:
+    ) -> WriteOutcome:
         """Decide a write against the very version for which it was confirmed and checked."""
         deployment, is_charged = intent.find(self._state, name), False
         guard, payer, schema = commit_guard(), tenant or deployment.id, None

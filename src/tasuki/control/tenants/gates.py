@@ -13,7 +13,7 @@ class _Gate:
         self.has_emptied = asyncio.Event()
 
 
-class Gates:
+class NamedLocks:
     """A readers-writer lock for each name.
 
     New readers wait behind a waiting writer, so the lock is not reentrant.

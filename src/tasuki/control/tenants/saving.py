@@ -11,7 +11,7 @@ from msgspec import structs
 from tasuki.batching import in_batches
 from tasuki.control.domain import Fleet
 from tasuki.control.persistence.cell_room import CellRoom
-from tasuki.control.tenants.gates import Gates
+from tasuki.control.tenants.gates import NamedLocks
 from tasuki.errors import TasukiError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Page, Snapshot
@@ -103,9 +103,9 @@ class Checkpoints:
         self._packets_when_read: dict[CopyId, int] = {}
         self._gathered: Read = {}
         self._gathering: asyncio.Task[None] | None = None
-        self.reading = Gates()
+        self.reading = NamedLocks()
         """By deployment. Held while reading its counts, until they are added up or stored."""
-        self.setting = Gates()
+        self.setting = NamedLocks()
         """By deployment. Held while setting counts, from before they are read. Take it before `reading`."""
 
     async def keep_up(self) -> None:

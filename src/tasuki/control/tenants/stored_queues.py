@@ -9,7 +9,13 @@ from functools import partial
 
 from tasuki.control.domain import Fleet
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
-from tasuki.forwarding.controller_queue import Batch, ControllerQueue, HandOver, Reading, SavedQueue
+from tasuki.forwarding.controller_queue import (
+    ControllerQueue,
+    HandOver,
+    ListenerBatch,
+    QueueReading,
+    SavedQueue,
+)
 from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware import stored_queues
 
@@ -49,8 +55,8 @@ class StoredQueues:
                 await self._change(partial(stored_queues.store, node=node, saved=saved))
 
     async def read(
-        self, name: str, listeners: frozenset[str], reading: Reading | None = None, wait_s: float = 0.0
-    ) -> Batch:
+        self, name: str, listeners: frozenset[str], reading: QueueReading | None = None, wait_s: float = 0.0
+    ) -> ListenerBatch:
         """Do for a stored queue what `Fleet.read_queue` does for a node's."""
         async with self._turns.setdefault(name, asyncio.Lock()):
             state, now_s = self._situation().state, time.monotonic()

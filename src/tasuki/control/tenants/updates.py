@@ -7,7 +7,7 @@ from tasuki.entries import CheckedUpdate, Rejection, Schema, Update, read_write
 from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
 from tasuki.entries.documents import read_runs
 from tasuki.entries.items import encode
-from tasuki.entries.runs import Checked, Run
+from tasuki.entries.runs import Checked, UpdateRun
 from tasuki.errors import QuotaError
 from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE
 
@@ -23,13 +23,13 @@ async def check_each(updates: Iterable[Update], schema: Schema) -> Checked:
     return checked
 
 
-def takes_room(part: CheckedUpdate | Run | Rejection) -> bool:
-    return bool(part.bodies if isinstance(part, Run) else isinstance(part, CheckedUpdate) and part.body)
+def takes_room(part: CheckedUpdate | UpdateRun | Rejection) -> bool:
+    return bool(part.bodies if isinstance(part, UpdateRun) else isinstance(part, CheckedUpdate) and part.body)
 
 
-def weight(part: CheckedUpdate | Run | Rejection) -> int:
+def weight(part: CheckedUpdate | UpdateRun | Rejection) -> int:
     """Say how many updates it counts as, against its tenant's rate."""
-    return 1 + (len(part.keys) // ROWS_OF_A_RUN_FOR_AN_UPDATE if isinstance(part, Run) else 0)
+    return 1 + (len(part.keys) // ROWS_OF_A_RUN_FOR_AN_UPDATE if isinstance(part, UpdateRun) else 0)
 
 
 def read_packed(document: bytes, schema: bytes) -> bytes:

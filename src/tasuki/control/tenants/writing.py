@@ -23,7 +23,7 @@ from tasuki.errors import (
 )
 from tasuki.forwarding.feeds import Feed
 from tasuki.rollout import State
-from tasuki.store import Term
+from tasuki.store import LeaderTerm
 from tasuki.writes import DeploymentWrites, Writer, compact, writer
 from tasuki.writes.history import MOST_HISTORY_BYTES
 from tasuki.writes.sharded import ShardedLog
@@ -44,7 +44,7 @@ class Writing:
     def __init__(
         self,
         machine: Writer,
-        term: Term,
+        term: LeaderTerm,
         state: Callable[[], State],
         *,
         blobs: Blobs,
@@ -106,11 +106,11 @@ class Writing:
         self, output: writer.Output, tasks: asyncio.TaskGroup, on_caught_up: Callable[[], None]
     ) -> None:
         match output:
-            case writer.Send(node, feed):
+            case writer.SendFeed(node, feed):
                 self._send(node, feed)
-            case writer.Answer(ticket, error, unreachable_ports):
+            case writer.AnswerWaiter(ticket, error, unreachable_ports):
                 self._settle(ticket, error, unreachable_ports)
-            case writer.Save():
+            case writer.SaveWrites():
                 tasks.create_task(self._save(output))
             case writer.Compact():
                 tasks.create_task(self._compact(output))
@@ -124,7 +124,7 @@ class Writing:
         if not answer.done():
             answer.set_exception(error) if error else answer.set_result(unreachable_ports)
 
-    async def _save(self, save: writer.Save) -> None:
+    async def _save(self, save: writer.SaveWrites) -> None:
         await (self._term.commit_in_stages(save.changes) if save.changes else self._term.confirm())
         self._writer.saved()
         self._woken.set()

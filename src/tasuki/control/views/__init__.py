@@ -4,7 +4,7 @@ A function that takes a `tenant` shows nothing of other tenants. A `tenant` of N
 """
 
 from tasuki.control.views.deployments import (
-    Counts,
+    DeploymentCounts,
     PacketCounts,
     deployment,
     drops,
@@ -31,7 +31,7 @@ from tasuki.control.views.rollouts import rollouts
 from tasuki.control.views.timeline import EventFilter, events
 
 __all__ = [
-    "Counts",
+    "DeploymentCounts",
     "EventFilter",
     "PacketCounts",
     "charged_shares",

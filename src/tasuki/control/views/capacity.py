@@ -21,7 +21,7 @@ _Stages = Mapping[str, tuple[StageUse, ...]]
 
 
 @dataclass(frozen=True)
-class Holdings:
+class TenantHoldings:
     """The latest version of each deployment, by its tenant. Switches that are `away` take no new copy."""
 
     fabric: Fabric
@@ -30,7 +30,7 @@ class Holdings:
     away: frozenset[str]
 
     @classmethod
-    def of(cls, situation: Situation) -> "Holdings":
+    def of(cls, situation: Situation) -> "TenantHoldings":
         state, by_tenant = situation.state, defaultdict(list)
         for deployment in state.deployments.values():
             if target := state.release(deployment.target):

@@ -53,7 +53,7 @@ class _Ages(TypedDict):
 
 
 @dataclass(frozen=True, slots=True)
-class Counts:
+class DeploymentCounts:
     """Each deployment's packets, with what their ages follow from. `deaf_s` is the leader's.
 
     A message leaves a queue as it joins a count, so queues and gaps come from the same `stored` state.
@@ -106,7 +106,7 @@ class PacketCounts:
     """Many answers share one look at the failures' losses, which may cost more than the rest of an answer."""
 
     def __init__(self) -> None:
-        self._counts = Counts({}, Counted())
+        self._counts = DeploymentCounts({}, Counted())
         self._summed_s = -math.inf
 
     def of(
@@ -116,15 +116,20 @@ class PacketCounts:
         *,
         deaf_s: float = 0.0,
         packet_outs: Mapping[str, int] | None = None,
-    ) -> Counts:
+    ) -> DeploymentCounts:
         """Sum the `stored` counts only, since other counts are lost if a node and the leader die together."""
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
             packets = _Sums(stored, Damage(situation).known_losses(), packet_outs or {})
-            self._counts, self._summed_s = Counts(packets, situation.counted, stored), situation.now_s
+            self._counts, self._summed_s = (
+                DeploymentCounts(packets, situation.counted, stored),
+                situation.now_s,
+            )
         return replace(self._counts, deaf_s=deaf_s)
 
 
-def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: str | None) -> api.Deployment:
+def deployment(
+    situation: Situation, shown: Deployment, counts: DeploymentCounts, tenant: str | None
+) -> api.Deployment:
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
     queued_packet_ins, queued_digests = queued_messages(counts.stored, shown.id)
@@ -217,7 +222,7 @@ def _dropped(packets: Counter[str]) -> dict[str, int]:
     return {reason: count for reason, count in sorted(packets.items()) if reason not in NOT_DROPS}
 
 
-def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.Drops]:
+def drops(situation: Situation, counts: DeploymentCounts, tenant: str | None) -> list[api.Drops]:
     owners: list[tuple[str, str | None, str | None]] = [
         (d.id, d.name, d.tenant or None) for d in tenancy.deployments_of(situation.state, tenant)
     ]

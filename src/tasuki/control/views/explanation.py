@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from tasuki import api
 from tasuki.fabric import TAG_BYTES
 from tasuki.rollout import Release, Situation
-from tasuki.split import CarriedValue, Segment, Split
+from tasuki.split import Split, SplitSegment, ValueOnCut
 
 MOST_SAVINGS = 5
 _MOST_NAMED_TABLES = 2
@@ -24,7 +24,7 @@ def explanation(situation: Situation, release: Release, split: Split) -> api.Exp
     )
 
 
-def _segment(situation: Situation, release: Release, index: int, segment: Segment) -> api.Segment:
+def _segment(situation: Situation, release: Release, index: int, segment: SplitSegment) -> api.Segment:
     needs, name = segment.needs, release.chain.segments[index].id
     hosts = [copy.switch for copy in release.placement.copies[index]]
     return api.Segment(
@@ -42,18 +42,18 @@ def _segment(situation: Situation, release: Release, index: int, segment: Segmen
     )
 
 
-def savings(segments: Sequence[Segment], tag_bytes: int = TAG_BYTES) -> Iterator[api.Saving]:
+def savings(segments: Sequence[SplitSegment], tag_bytes: int = TAG_BYTES) -> Iterator[api.Saving]:
     """Find greedily which values to remove to save bytes.
 
     Only the widest cut counts, so where two cuts tie, the first step may save nothing by itself.
     """
     cut_bits = [8 * segment.carried_bytes for segment in segments]
-    crossings: dict[tuple[str, tuple[str, ...]], dict[int, CarriedValue]] = {}
+    crossings: dict[tuple[str, tuple[str, ...]], dict[int, ValueOnCut]] = {}
     for cut, segment in enumerate(segments):
         for value in segment.carried:
             crossings.setdefault((value.name, value.writers), {})[cut] = value
 
-    def without(values: dict[int, CarriedValue]) -> list[int]:
+    def without(values: dict[int, ValueOnCut]) -> list[int]:
         return [
             max(0, bits - values[cut].bits) if cut in values else bits for cut, bits in enumerate(cut_bits)
         ]
@@ -71,7 +71,7 @@ def savings(segments: Sequence[Segment], tag_bytes: int = TAG_BYTES) -> Iterator
         )
 
 
-def _advice(value: CarriedValue) -> str:
+def _advice(value: ValueOnCut) -> str:
     if not value.readers:
         return "It waits for the packet's way out. Work it out later, or narrow it."
     readers = _few(value.readers)

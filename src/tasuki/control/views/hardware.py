@@ -10,14 +10,14 @@ from tasuki.fabric.changes import Ends, difference
 from tasuki.rollout import AdminState, Situation
 from tasuki.rollout.hardware import changes, machines, outages
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.operations.trial import ChangeVerdict
 from tasuki.rollout.view import giving_up
 
 _STOPPING_S = 5.0
 """A change is shown as done after this long, even if a machine has yet to say that it has heard."""
 
 
-def fabric_plan(old: Fabric, new: Fabric, verdict: Verdict) -> api.FabricPlan:
+def fabric_plan(old: Fabric, new: Fabric, verdict: ChangeVerdict) -> api.FabricPlan:
     found = difference(old, new)
     return api.FabricPlan(
         summary=changes.summary(old, new) if old != new else "nothing",

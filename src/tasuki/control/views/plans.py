@@ -5,7 +5,7 @@ from tasuki.control.views.fabric import reasons
 from tasuki.entries.drift import Drift
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain, Placement
-from tasuki.rollout import PlannedMove, Proposal, Situation
+from tasuki.rollout import MoveForRoom, Proposal, Situation
 from tasuki.rollout.operations import forecast
 
 
@@ -45,7 +45,7 @@ def drift(found: Drift) -> dict[str, api.Drift]:
     return {name: api.Drift(**counts) for name, counts in sorted(found.items())}
 
 
-def _move(situation: Situation, move: PlannedMove, tenant: str | None) -> api.PlannedMove:
+def _move(situation: Situation, move: MoveForRoom, tenant: str | None) -> api.PlannedMove:
     deployment, chain = situation.state.deployments.get(move.deployment), move.compiled.build.chain
     may_see = tenant is None or (deployment is not None and deployment.tenant == tenant)
     return api.PlannedMove(

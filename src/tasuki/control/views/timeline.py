@@ -8,7 +8,7 @@ from typing import get_args
 
 from tasuki import api
 from tasuki.errors import InputError
-from tasuki.rollout import Event, State
+from tasuki.rollout import State, TimelineEvent
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import ROUTINE_EVENTS, WRITE_EVENT
 from tasuki.rollout.wishes import tenancy
@@ -39,7 +39,7 @@ _OTHER_KINDS = (
 )
 KINDS = frozenset({*_ERRORS, *_WARNINGS, *ROUTINE_EVENTS, *_OTHER_KINDS})
 
-_Repeats = list[tuple[int, Event]]
+_Repeats = list[tuple[int, TimelineEvent]]
 """Events with their serials, the latest first."""
 
 
@@ -56,7 +56,7 @@ class EventFilter:
     kinds: Collection[str] = ()
     severity: api.Severity = "info"
 
-    def admits(self, event: Event) -> bool:
+    def admits(self, event: TimelineEvent) -> bool:
         return (
             self.since_s <= event.at_s < self.until_s
             and (not self.kinds or event.kind in self.kinds)
@@ -87,7 +87,7 @@ def _require_known(state: State, kinds: Collection[str]) -> None:
             )
 
 
-def _found(state: State, tenant: str | None, wanted: EventFilter) -> Iterator[tuple[int, Event]]:
+def _found(state: State, tenant: str | None, wanted: EventFilter) -> Iterator[tuple[int, TimelineEvent]]:
     """A tenant sees nothing from before it was added, since another tenant may have had its name."""
     added_s = state.tenants[tenant].created_s if tenant else 0.0
     for serial, event in reversed(state.events.items()):
@@ -99,7 +99,7 @@ def _found(state: State, tenant: str | None, wanted: EventFilter) -> Iterator[tu
             yield serial, event
 
 
-def _folded(latest_first: Iterable[tuple[int, Event]]) -> list[_Repeats]:
+def _folded(latest_first: Iterable[tuple[int, TimelineEvent]]) -> list[_Repeats]:
     """Gather the events that say the same, each soon after the last. The audit trail is never folded."""
     gathered: list[_Repeats] = []
     growing: dict[Hashable, _Repeats] = {}
@@ -133,9 +133,9 @@ def _shown(state: State, repeats: _Repeats) -> api.Event:
     )
 
 
-def _subject(event: Event) -> str | None:
+def _subject(event: TimelineEvent) -> str | None:
     return event.deployment.rpartition("@")[0] if event.deployment else None
 
 
-def _severity(event: Event) -> api.Severity:
+def _severity(event: TimelineEvent) -> api.Severity:
     return "error" if event.kind in _ERRORS else "warning" if event.kind in _WARNINGS else "info"

@@ -11,7 +11,7 @@ from tasuki.emulator.engine import NativeDatapath
 from tasuki.forwarding import TICK_S
 from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder
 from tasuki.forwarding.machine.custody.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
-from tasuki.forwarding.messages import Update
+from tasuki.forwarding.messages import CellsUpdate
 
 # Finding a register's changes takes time in proportion to its size. This is ten times the time for one cell.
 _REST_S_PER_CELL = 5e-10
@@ -40,7 +40,7 @@ class NativeFastPath:
     ) -> None:
         self._datapath, self._pacing, self._python_rest_s = datapath, pacing, python_rest_s
         # By holder, the exports that awaited receipts at its offloading. The datapath has only their packets.
-        self._earlier: dict[int, list[Sequence[Update]]] = {}
+        self._earlier: dict[int, list[Sequence[CellsUpdate]]] = {}
         self.add_relay, self.remove_relays = datapath.add_relay, datapath.remove_relays
 
     def offload(self, holder: SteadyHolder, /) -> None:

@@ -7,13 +7,15 @@ import msgspec
 
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
-from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Goodbye, LeaseProbe, LeaseReply, Receipt, Update, Writes
+from tasuki.forwarding import Message, PacketBatch
+from tasuki.forwarding.messages import CellsReceipt, CellsUpdate, CellWrites, Goodbye, LeaseProbe, LeaseReply
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 from tasuki.forwarding.terms import Stamp
 
 PACKETS, MESSAGE, PROBE, ALIVE, STREAM, LEASE, IN_RING = range(7)
-"""A `STREAM` frame has `Writes` or a `Receipt`. Packets may overtake it, and a datapath may serve it.
+"""A `STREAM` frame has `CellWrites` or a `CellsReceipt`.
+
+Packets may overtake it, and a datapath may serve it.
 The same goes for a `LEASE` frame, which has a `LeaseProbe` or a `LeaseReply`.
 
 An `IN_RING` frame says where packets are in the link's ring. Only a receiver that has taken a ring gets one.
@@ -51,21 +53,21 @@ _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message | SessionMessage] = msgspec.msgpack.Decoder(
     Message | SessionMessage
 )
-decode_updates = msgspec.msgpack.Decoder(tuple[Update, ...]).decode
+decode_updates = msgspec.msgpack.Decoder(tuple[CellsUpdate, ...]).decode
 _decode_receipt = msgspec.msgpack.Decoder(tuple[Stamp, float]).decode
 
 
-def encode(items: Sequence[Batch | Message | SessionMessage]) -> tuple[bytes, int]:
+def encode(items: Sequence[PacketBatch | Message | SessionMessage]) -> tuple[bytes, int]:
     """The frames, and how many bytes a real link would carry for them: it needs no lengths."""
     parts: list[bytes] = []
     charged_bytes = 0
     for item in items:
-        if isinstance(item, Batch):
+        if isinstance(item, PacketBatch):
             kind, body = PACKETS, item.records
             charged_bytes -= len(item.origins) // ORIGIN_BYTES * LENGTH_BYTES
-        elif isinstance(item, Writes | Receipt):
-            head = STREAM_HEAD.pack(item.tag, item.generation, item.goes_back, isinstance(item, Receipt))
-            rest = item.updates if isinstance(item, Writes) else (item.stamp, item.bytes_per_s)
+        elif isinstance(item, CellWrites | CellsReceipt):
+            head = STREAM_HEAD.pack(item.tag, item.generation, item.goes_back, isinstance(item, CellsReceipt))
+            rest = item.updates if isinstance(item, CellWrites) else (item.stamp, item.bytes_per_s)
             kind, body = STREAM, head + _encode(rest)
         elif isinstance(item, LeaseProbe | LeaseReply):
             kind, body = LEASE, _encode_lease(item)
@@ -99,13 +101,13 @@ def decode_message(body: bytes) -> Message | SessionMessage:
         raise InputError(f"A neighbour sent a message that cannot be read: {error}.") from error
 
 
-def decode_stream(body: bytes) -> Writes | Receipt:
+def decode_stream(body: bytes) -> CellWrites | CellsReceipt:
     try:
         tag, generation, goes_back, is_receipt = STREAM_HEAD.unpack_from(body)
         rest = memoryview(body)[STREAM_HEAD.size :]
         if is_receipt:
-            return Receipt(tag, generation, goes_back, *_decode_receipt(rest))
-        return Writes(tag, generation, goes_back, decode_updates(rest))
+            return CellsReceipt(tag, generation, goes_back, *_decode_receipt(rest))
+        return CellWrites(tag, generation, goes_back, decode_updates(rest))
     except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"A neighbour sent writes or a receipt that cannot be read: {error}.") from error
 

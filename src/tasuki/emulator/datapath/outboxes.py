@@ -2,9 +2,9 @@
 
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import NativeDatapath
-from tasuki.forwarding import NO_DEPLOYMENT, Batch, Message
+from tasuki.forwarding import NO_DEPLOYMENT, Message, PacketBatch
 from tasuki.forwarding.machine.outbox import charged_bytes, lane_of
-from tasuki.forwarding.machine.outboxes import Sender
+from tasuki.forwarding.machine.outboxes import SendingGeneration
 
 
 class NativeOutboxes:
@@ -22,7 +22,7 @@ class NativeOutboxes:
     def set_speed(self, link: int, bytes_per_s: float, /) -> None:
         pass
 
-    def add_sender(self, sender: Sender, /) -> None:
+    def add_sender(self, sender: SendingGeneration, /) -> None:
         generation, deployment, tags, reserved = sender
         self._deployments[generation] = deployment
         self._datapath.add_sender(
@@ -33,7 +33,7 @@ class NativeOutboxes:
         del self._deployments[generation]
         self._datapath.remove_sender(generation)
 
-    def put_packets(self, link: int, batch: Batch, /) -> None:
+    def put_packets(self, link: int, batch: PacketBatch, /) -> None:
         self._datapath.put_packets(link, *batch)
 
     def put_message(self, link: int, deployment: str, generation: int, message: Message, /) -> None:
@@ -54,11 +54,11 @@ class NativeOutboxes:
             sizes_bytes[name] = sizes_bytes.get(name, 0) + size_bytes
         return sizes_bytes
 
-    def shed(self, link: int, keep_bytes: float, /) -> list[Batch]:
-        return [Batch(*piece) for piece in self._datapath.shed_pieces(link, keep_bytes)]
+    def shed(self, link: int, keep_bytes: float, /) -> list[PacketBatch]:
+        return [PacketBatch(*piece) for piece in self._datapath.shed_pieces(link, keep_bytes)]
 
-    def take_pieces(self, link: int, /) -> list[Batch]:
-        return [Batch(*piece) for piece in self._datapath.take_pieces(link)]
+    def take_pieces(self, link: int, /) -> list[PacketBatch]:
+        return [PacketBatch(*piece) for piece in self._datapath.take_pieces(link)]
 
 
 def _number(deployment: str) -> int:

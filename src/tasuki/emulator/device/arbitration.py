@@ -12,7 +12,7 @@ from tasuki.wire.p4runtime.service import ElectionId
 
 
 @dataclass(eq=False, slots=True)
-class Client:
+class DeviceClient:
     """One open stream, and the messages due to it. `connection` identifies the client's other calls."""
 
     connection: object
@@ -34,7 +34,7 @@ class Client:
         return bool(self.secrets)
 
 
-class Arbiter:
+class DeviceArbitration:
     """P4Runtime's arbitration, with two departures.
 
     A client without the secret is always a backup, so a stock client can look and not disturb. And a bid
@@ -43,12 +43,12 @@ class Arbiter:
     """
 
     def __init__(self, device_id: int) -> None:
-        self.primary: Client | None = None
+        self.primary: DeviceClient | None = None
         self._device_id = device_id
         self._highest = ElectionId(0, 0)
-        self._clients: set[Client] = set()
+        self._clients: set[DeviceClient] = set()
 
-    def bid(self, client: Client, bid: ElectionId) -> None:
+    def bid(self, client: DeviceClient, bid: ElectionId) -> None:
         client.bid = bid
         self._clients.add(client)
         if client.knows_secret and bid >= self._highest:
@@ -62,7 +62,7 @@ class Arbiter:
         else:
             self._notify(client)
 
-    def leave(self, client: Client) -> None:
+    def leave(self, client: DeviceClient) -> None:
         self._clients.discard(client)
         if client is self.primary:
             self._vacate()
@@ -74,7 +74,7 @@ class Arbiter:
         if self.primary is None or (self.primary.connection, self._highest) != (connection, election_id):
             raise ForbiddenError("Only the primary controller may change this node.")
 
-    def standing(self, client: Client) -> p4r.MasterArbitrationUpdate:
+    def standing(self, client: DeviceClient) -> p4r.MasterArbitrationUpdate:
         highest, status = self._highest, Status.ALREADY_EXISTS
         if client is self.primary:
             status = Status.OK
@@ -93,7 +93,7 @@ class Arbiter:
         self._notify(*self._clients)
 
     @staticmethod
-    def _notify(*clients: Client) -> None:
+    def _notify(*clients: DeviceClient) -> None:
         for client in clients:
             client.owed_standing = True
             client.wake.set()

@@ -8,7 +8,7 @@ import time
 from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
-from tasuki.emulator.device.tables import Tables
+from tasuki.emulator.device.tables import DeviceTables
 from tasuki.emulator.engine.digests import MOST_RECORDS, DigestRing
 from tasuki.emulator.node import Node
 from tasuki.forwarding import NodeRoutes
@@ -23,7 +23,7 @@ _MOST_IN_A_POLL = 4096
 """From each ring. A poll holds up the event loop, and the rest after it grows with its work."""
 
 
-class _Source(NamedTuple):
+class _DigestSource(NamedTuple):
     deployment: str
     origin: Origin
     rings: Mapping[str, DigestRing]
@@ -32,13 +32,13 @@ class _Source(NamedTuple):
 class DigestCollector:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._sources: dict[str, _Source] = {}  # by segment
+        self._sources: dict[str, _DigestSource] = {}  # by segment
         self._next_poll: asyncio.TimerHandle | None = None
 
-    def follow(self, routes: Mapping[int, NodeRoutes], tables: Tables) -> None:
+    def follow(self, routes: Mapping[int, NodeRoutes], tables: DeviceTables) -> None:
         """Call this once the node runs exactly these routes. It first empties the rings of the old routes."""
         sources = {
-            binding.segment: _Source(each.deployment, Origin(version=each.version), rings)
+            binding.segment: _DigestSource(each.deployment, Origin(version=each.version), rings)
             for _, each in sorted(routes.items(), reverse=True)  # A segment's oldest routes name its version.
             for binding in each.bindings.values()
             if (rings := tables.segments[binding.segment].engine.digests)

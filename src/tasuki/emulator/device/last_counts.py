@@ -26,7 +26,7 @@ from tasuki.emulator.engine.kept_memory import WORD_BYTES, KeptMemory, Label, Re
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.node import UNKNOWN_FATE, LastCounts
-from tasuki.forwarding.packets import Event
+from tasuki.forwarding.packets import PacketEvent
 from tasuki.shared_files import SharedFile, has_room_for_sparse_files
 from tasuki.wire.directory import Address
 from tasuki.wire.socket_keeper import share_file, take_file
@@ -34,8 +34,8 @@ from tasuki.wire.socket_keeper import share_file, take_file
 _MOST_BOOTS = 32
 _OFFER_EVERY_S = 5.0
 _OTHER_VNIS = 1 << 24
-# The words of a deployment's row, behind one for each `Event`. As in native/loop.h.
-_DELIVERING, _DELIVERED, _ROW_WORDS = range(Event.ARRIVED, Event.ARRIVED + 3)
+# The words of a deployment's row, behind one for each `PacketEvent`. As in native/loop.h.
+_DELIVERING, _DELIVERED, _ROW_WORDS = range(PacketEvent.ARRIVED, PacketEvent.ARRIVED + 3)
 # The words of the region that names the boot.
 _PIPELINE, _MOVES, _BOOT_WORDS = range(3)
 
@@ -223,5 +223,5 @@ def _recover(descriptor: int) -> tuple[LastCounts, ...]:
 
 def _named(row: memoryview) -> dict[str, int]:
     in_doubt = row[_DELIVERING] - row[_DELIVERED]
-    counts = {Event(event).name.lower(): packets for event, packets in enumerate(row[:_DELIVERING])}
+    counts = {PacketEvent(event).name.lower(): packets for event, packets in enumerate(row[:_DELIVERING])}
     return counts | {"delivered": row[_DELIVERED], "switch_failure": in_doubt, UNKNOWN_FATE: in_doubt}

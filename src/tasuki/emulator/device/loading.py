@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from tasuki import p4, priorities
 from tasuki.emulator import engine
-from tasuki.emulator.engine.codegen.program import Compiled
+from tasuki.emulator.engine.codegen.program import CompiledProgram
 from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.emulator.loader import KEPT_PROGRAMS, WithWords
 from tasuki.entries import banks
@@ -37,6 +37,6 @@ def fit_together(program: bytes, bank: bytes, other: bytes) -> bool:
     return banks.fit_together(_program(program), bank, other)
 
 
-def machine_code(compiled: Compiled) -> bytes:
+def machine_code(compiled: CompiledProgram) -> bytes:
     with priorities.as_compiler():
         return engine.translate(compiled)

@@ -3,8 +3,8 @@
 from dataclasses import replace
 from typing import NamedTuple
 
-from tasuki.emulator.device.tables import HeldBank, Tables
-from tasuki.wire.p4runtime.externs import BankKey, Change
+from tasuki.emulator.device.tables import DeviceTables, HeldBank
+from tasuki.wire.p4runtime.externs import BankKey, NodeChange
 
 
 class _Prepared(NamedTuple):
@@ -18,12 +18,12 @@ class PreparedBanks:
     def __init__(self) -> None:
         self._banks: dict[BankKey, _Prepared] = {}
 
-    def keep(self, keys: frozenset[BankKey], checked: Tables) -> None:
+    def keep(self, keys: frozenset[BankKey], checked: DeviceTables) -> None:
         """Keep these banks of some tables that have passed the switch's checks."""
         for key in keys:
             self._banks[key] = _Prepared(checked.banks[key], frozenset(checked.banks))
 
-    def put_into(self, tables: Tables, change: Change) -> tuple[Tables, Change]:
+    def put_into(self, tables: DeviceTables, change: NodeChange) -> tuple[DeviceTables, NodeChange]:
         """Return the tables with the prepared banks that a change adds, and what is left of the change.
 
         A bank is checked again if its segment is to have another that it was not checked beside.

@@ -1,4 +1,4 @@
-"""Answers to P4Runtime reads. Only an `Order` changes anything."""
+"""Answers to P4Runtime reads. Only an order changes anything."""
 
 import asyncio
 import contextlib
@@ -12,25 +12,25 @@ from finsy.proto import p4r
 
 from tasuki import p4
 from tasuki.emulator.device.state import Device
-from tasuki.emulator.device.tables import Tables
+from tasuki.emulator.device.tables import DeviceTables
 from tasuki.emulator.engine import Cells
 from tasuki.entries.banks import load_bank
 from tasuki.errors import ConflictError, InputError, NotFoundError
-from tasuki.forwarding.pages import Span
+from tasuki.forwarding.pages import CellSpan
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.wire.p4runtime import externs
-from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
-from tasuki.wire.p4runtime.schema import Schema
+from tasuki.wire.p4runtime.externs import Counters, Extern, LinkPacket, Query
+from tasuki.wire.p4runtime.schema import NodeSchema
 
 View = TypeVar("View")
 
 _MOST_CAPTURED_PACKETS = 50_000
 
 
-async def schema(device: Device) -> Schema:
+async def schema(device: Device) -> NodeSchema:
     """Made afresh for each reader, since readers are rare and a switch's memory is scarce."""
-    return Schema(device.name, await device.readers.in_worker(_programs, device.tables))
+    return NodeSchema(device.name, await device.readers.in_worker(_programs, device.tables))
 
 
 async def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
@@ -39,7 +39,7 @@ async def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
             banks = {segment: device.newest_entries(segment) for segment in device.tables.segments}
             programs = await device.readers.in_worker(_programs, device.tables)
             entries = await device.readers.in_worker(_entries, programs, banks)
-            rows = _table_entries(Schema(device.name, programs), entries, wanted.table_entry)
+            rows = _table_entries(NodeSchema(device.name, programs), entries, wanted.table_entry)
             return (p4r.Entity(table_entry=entry) for entry in rows)
         case "counter_entry":
             counters = {segment: device.newest_counters(segment) for segment in device.tables.segments}
@@ -122,7 +122,7 @@ async def _counters(device: Device, query: externs.AboutCounters) -> bytes:
 async def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:
     """Packets stand still only while the page is copied."""
 
-    def copy(cells: Cells) -> tuple[Cells, Span]:
+    def copy(cells: Cells) -> tuple[Cells, CellSpan]:
         stop = query.stop if isinstance(query, externs.OwnerQuery) else cells.size
         return cells, cells.copy_of(cells.next_written(query.start, stop))
 
@@ -165,13 +165,13 @@ def _sample(device: Device, order: externs.SampleOrder) -> list[SegmentRun]:
     return runs
 
 
-async def _capture(device: Device, query: externs.CaptureQuery) -> list[CapturedPacket]:
-    packets: list[CapturedPacket] = []
+async def _capture(device: Device, query: externs.CaptureQuery) -> list[LinkPacket]:
+    packets: list[LinkPacket] = []
     full = asyncio.Event()
 
     def keep(sent: bool, packet: bytes) -> None:
         if not full.is_set():
-            packets.append(CapturedPacket(time.time(), sent, packet))
+            packets.append(LinkPacket(time.time(), sent, packet))
         if len(packets) >= min(query.most_packets, _MOST_CAPTURED_PACKETS):
             full.set()
 
@@ -180,7 +180,7 @@ async def _capture(device: Device, query: externs.CaptureQuery) -> list[Captured
     return packets
 
 
-def _programs(tables: Tables) -> dict[str, p4.Program]:
+def _programs(tables: DeviceTables) -> dict[str, p4.Program]:
     return {segment: p4.load_segment(held.program) for segment, held in tables.segments.items()}
 
 
@@ -189,7 +189,7 @@ def _entries(programs: Mapping[str, p4.Program], banks: Mapping[str, bytes | Non
 
 
 def _table_entries(
-    views: Schema, entries: Mapping[str, p4.Entries], wanted: p4r.TableEntry
+    views: NodeSchema, entries: Mapping[str, p4.Entries], wanted: p4r.TableEntry
 ) -> Iterator[p4r.TableEntry]:
     for view in _chosen(views.tables, wanted.table_id):
         held = entries[view.segment].of(view.table.name)
@@ -200,7 +200,7 @@ def _table_entries(
 
 
 def _counter_cells(
-    views: Schema, counters: Mapping[str, Counters], wanted: p4r.CounterEntry
+    views: NodeSchema, counters: Mapping[str, Counters], wanted: p4r.CounterEntry
 ) -> Iterator[p4r.CounterEntry]:
     only = wanted.index.index if wanted.HasField("index") else None
     for view in _chosen(views.counters, wanted.counter_id):

@@ -11,13 +11,13 @@ import structlog
 from tasuki.emulator import engine
 from tasuki.emulator.node import Node
 from tasuki.forwarding import Binding, NodeRoutes
-from tasuki.forwarding.feeds import Assembly, Fed, Feed, take_feed
+from tasuki.forwarding.feeds import Fed, Feed, FeedAssembly, take_feed
 
 log = structlog.get_logger()
 
 
 @dataclass(frozen=True, slots=True)
-class _Job:
+class _ReplicaJob:
     generation: int
     segment: int
     number: int
@@ -34,8 +34,8 @@ class Replicas:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._replicas: dict[Binding, engine.Replica] = {}
-        self._queues: dict[engine.Replica, deque[_Job]] = {}
-        self._assemblies: dict[tuple[int, int], Assembly] = {}
+        self._queues: dict[engine.Replica, deque[_ReplicaJob]] = {}
+        self._assemblies: dict[tuple[int, int], FeedAssembly] = {}
 
     def of(self, binding: Binding, segment: engine.RunningSegment, bank: engine.Bank) -> engine.Replica:
         if binding not in self._replicas:
@@ -64,7 +64,7 @@ class Replicas:
         for job in list(queue)[1:]:
             if (job.generation, job.segment) == (feed.generation, feed.segment):
                 queue.remove(job)
-        queue.append(_Job(feed.generation, feed.segment, feed.number, take_feed(feed, runner), answer))
+        queue.append(_ReplicaJob(feed.generation, feed.segment, feed.number, take_feed(feed, runner), answer))
         if is_idle:
             self._step(runner.replica)
 
@@ -77,7 +77,7 @@ class Replicas:
         for job in self._queues.get(replica, ()):
             if (job.generation, job.segment, job.number) == (*key, piece.number):
                 return None
-        outcome = self._assemblies.setdefault(key, Assembly()).add(piece)
+        outcome = self._assemblies.setdefault(key, FeedAssembly()).add(piece)
         if isinstance(outcome, Fed):
             answer(outcome)
             return None

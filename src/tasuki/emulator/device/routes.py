@@ -9,7 +9,7 @@ from tasuki.fabric import TAG_BYTES, StageUse, SwitchModel
 from tasuki.forwarding import NodeRoutes, Pipeline, check_routes
 from tasuki.forwarding.entries import blocks_beside_the_pipeline
 from tasuki.forwarding.packets import TAGS
-from tasuki.wire.p4runtime.externs import Change, DeviceConfig, unpack
+from tasuki.wire.p4runtime.externs import DeviceConfig, NodeChange, unpack
 
 
 class Forwarder(Protocol):
@@ -30,7 +30,7 @@ class Forwarder(Protocol):
     def forget(self, deployment: str, /) -> None: ...
 
 
-def require_current(node: str, boot: str, revision: int, order: Change | DeviceConfig) -> None:
+def require_current(node: str, boot: str, revision: int, order: NodeChange | DeviceConfig) -> None:
     """Raise `ConflictError` if an order is for another boot of a node, or older than its last."""
     if order.boot != boot:
         raise ConflictError(f"The change is for another boot of {node}.")
@@ -49,7 +49,7 @@ def returnable(forwarder: Forwarder, pipeline: Pipeline) -> frozenset[int]:
 
 
 def routes_after(
-    change: Change,
+    change: NodeChange,
     held: Mapping[int, NodeRoutes],
     node: str,
     neighbours: Collection[str],
@@ -68,7 +68,10 @@ def routes_after(
 
 
 def apply_routes(
-    forwarder: Forwarder, change: Change, before: Mapping[int, NodeRoutes], after: Mapping[int, NodeRoutes]
+    forwarder: Forwarder,
+    change: NodeChange,
+    before: Mapping[int, NodeRoutes],
+    after: Mapping[int, NodeRoutes],
 ) -> None:
     """Carry out a change that has been checked. It cannot fail."""
     forwarder.keep_registers(change.kept_registers)

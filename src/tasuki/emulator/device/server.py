@@ -14,7 +14,7 @@ from grpclib.exceptions import GRPCError
 from grpclib.server import Stream
 
 from tasuki.emulator.device import reads
-from tasuki.emulator.device.arbitration import Arbiter, Client
+from tasuki.emulator.device.arbitration import DeviceArbitration, DeviceClient
 from tasuki.emulator.device.connections import GuardedServer
 from tasuki.emulator.device.state import Device
 from tasuki.errors import (
@@ -47,7 +47,7 @@ _LEAVING = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.LEAVING_
 _Call = Stream[Any, Any]
 
 
-class P4RuntimeServer:
+class DeviceServer:
     """Every call takes the cluster's secret, but for reads of tables and counters by a trusted peer.
 
     A trusted peer has the cluster's certificate, or is the user who runs the cluster. So a stock client can
@@ -58,7 +58,7 @@ class P4RuntimeServer:
         self._device = device
         self._directory = directory
         self._addresses = directory.nodes[device.name]
-        self._arbiter = Arbiter(self._addresses.device_id)
+        self._arbiter = DeviceArbitration(self._addresses.device_id)
         self._server = GuardedServer([self], directory)
         device.reporter.listener = self._owe_report
         device.reporter.on_progress = self._owe_progress
@@ -119,7 +119,7 @@ class P4RuntimeServer:
                 connection.trust(keyring.keys.secrets)
 
     async def _stream(self, call: _Call) -> None:
-        client = Client(call.peer.addr(), self._secrets_proved(call))
+        client = DeviceClient(call.peer.addr(), self._secrets_proved(call))
         try:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(call, client))
@@ -133,7 +133,9 @@ class P4RuntimeServer:
             if client.has_last_report:
                 self._device.reporter.last_was_read.set()
 
-    def _hear(self, client: Client, request: p4r.StreamMessageRequest, tasks: asyncio.TaskGroup) -> None:
+    def _hear(
+        self, client: DeviceClient, request: p4r.StreamMessageRequest, tasks: asyncio.TaskGroup
+    ) -> None:
         keyring = self._directory.keyring
         if request.other.type_url == service.CREDENTIAL_URL:
             if proved := service.secrets_proved(
@@ -155,7 +157,7 @@ class P4RuntimeServer:
         elif request.other.type_url == externs.CHANGE_URL:
             tasks.create_task(self._change(client, request.other.value))
 
-    async def _change(self, client: Client, encoded: bytes) -> None:
+    async def _change(self, client: DeviceClient, encoded: bytes) -> None:
         """Applies a change from the stream, like a Write.
 
         Only a client with the secret can be the primary.
@@ -167,14 +169,14 @@ class P4RuntimeServer:
 
         try:
             authorise()
-            await self._device.apply(externs.unpack(encoded, externs.Change), authorise)
+            await self._device.apply(externs.unpack(encoded, externs.NodeChange), authorise)
         except TasukiError as error:
             client.owed_outcome = externs.pack((service.status_of(error).value, str(error)))
         else:
             client.owed_outcome = _APPLIED
         client.wake.set()
 
-    async def _speak(self, call: _Call, client: Client) -> None:
+    async def _speak(self, call: _Call, client: DeviceClient) -> None:
         """Sends a client its messages.
 
         A report is made only when it can be sent, so a slow controller gets fewer reports, and never stale
@@ -205,7 +207,7 @@ class P4RuntimeServer:
                 client.owed_echo = False
                 await _send(call, _ECHO)
 
-    async def _report(self, call: _Call, client: Client, last: NodeReport) -> NodeReport:
+    async def _report(self, call: _Call, client: DeviceClient, last: NodeReport) -> NodeReport:
         """Sends a report, unless it can wait or says nothing new. Returns the latest on the stream."""
         is_due, client.owed_report, client.owed_progress = client.owed_report, False, False
         patch = report_patch(last, report := self._device.report())
@@ -309,7 +311,7 @@ class P4RuntimeServer:
             raise ForbiddenError("This takes the cluster's secret.")
 
 
-def _owe_answer(client: Client, fed: Fed) -> None:
+def _owe_answer(client: DeviceClient, fed: Fed) -> None:
     client.owed_answers.append(externs.pack(fed))
     client.wake.set()
 

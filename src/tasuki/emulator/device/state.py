@@ -35,7 +35,7 @@ from tasuki.emulator.device.routes import (
     returnable,
     routes_after,
 )
-from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
+from tasuki.emulator.device.tables import DeviceTables, FittingPipeline, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import OneAtATime, in_worker
 from tasuki.emulator.engine import set_clock_origin
 from tasuki.emulator.engine.kept_counters import CounterMemory
@@ -49,7 +49,7 @@ from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
 from tasuki.forwarding.epochs import of_epoch
 from tasuki.forwarding.reports import ReportPatch, is_awaited
 from tasuki.wire.directory import Address, Directory, NodeAddresses
-from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
+from tasuki.wire.p4runtime.externs import BankKey, Counters, DeviceConfig, Inventory, NodeChange
 from tasuki.wire.socket_keeper import leave_content, share_file, take_content
 
 _LOOK_FOR_CODE_EVERY_S = 0.05
@@ -76,7 +76,7 @@ class Device:
         self.name = name
         self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
         self.readers = OneAtATime()
-        self.tables = Tables()
+        self.tables = DeviceTables()
         self.routes: dict[int, NodeRoutes] = {}
         self._boot = boot or secrets.token_hex(8)
         machine = directory.nodes[name].process_probe
@@ -115,7 +115,7 @@ class Device:
         self._changing = asyncio.Lock()
         self.counters_turn = asyncio.Lock()
         self._outage: asyncio.Task[None] | None = None
-        self._compiling: asyncio.Task[Tables] | None = None
+        self._compiling: asyncio.Task[DeviceTables] | None = None
         self._prepared_banks = PreparedBanks()
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
@@ -287,7 +287,7 @@ class Device:
                     return self.tables.banks[BankKey(segment, binding.bank)].entries
         return None
 
-    async def apply(self, change: Change, authorise: Callable[[], None]) -> None:
+    async def apply(self, change: NodeChange, authorise: Callable[[], None]) -> None:
         """`authorise` raises if the caller may no longer change this node."""
         async with self._changing:
             await self._in_service()
@@ -317,7 +317,7 @@ class Device:
             else:
                 self.reporter.progressed()
 
-    async def _tables_after(self, change: Change) -> Tables:
+    async def _tables_after(self, change: NodeChange) -> DeviceTables:
         if not (change.add_banks or change.remove_banks):
             return self.tables
         tables, change = self._prepared_banks.put_into(self.tables, change)
@@ -326,7 +326,7 @@ class Device:
 
     async def prepare_banks(self, pipeline: int, banks: Mapping[BankKey, bytes]) -> bool:
         """Carry out a `PrepareBanksOrder`. What is wrong with a bank is left for its change to report."""
-        prepared, change = self._prepared_banks, Change(self._boot, self._revision, add_banks=banks)
+        prepared, change = self._prepared_banks, NodeChange(self._boot, self._revision, add_banks=banks)
         try:
             tables = await asyncio.shield(self._compiling) if self._compiling else self.tables
             if tables.pipeline.number != pipeline:
@@ -401,7 +401,7 @@ class Device:
         self.counts.end_pipeline()
         self._digests.follow({}, self.tables)
         self.replicas.keep_only(())
-        self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
+        self.tables, self.routes, self._idle_counters, self._rejected = DeviceTables(), {}, {}, None
         self._prepared_banks = PreparedBanks()
         self.reporter.state_changed()
 
@@ -417,7 +417,7 @@ class Device:
             self.node.bring_up()
             self.reporter.state_changed()
 
-    def _compile(self, fitting: FittingPipeline) -> Tables:
+    def _compile(self, fitting: FittingPipeline) -> DeviceTables:
         tables = compile_pipeline(fitting, self._loader)
         self._compiler.start({name: held.engine for name, held in tables.segments.items()})
         return tables
@@ -436,7 +436,7 @@ class Device:
             self.reporter.state_changed()
             raise
 
-    def _check_routes(self, held: Mapping[int, NodeRoutes], tables: Tables) -> None:
+    def _check_routes(self, held: Mapping[int, NodeRoutes], tables: DeviceTables) -> None:
         for routes in held.values():
             for binding in routes.bindings.values():
                 tables.check_binding(binding)

@@ -18,7 +18,7 @@ from tasuki.emulator.loader import Loader
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Needs, StageUse, SwitchModel, layout_faults, overuse, stage_use
 from tasuki.forwarding import Binding, Pipeline
-from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig
+from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, NodeChange
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +49,7 @@ class FittingPipeline:
 
 
 @dataclass(frozen=True, slots=True)
-class Tables:
+class DeviceTables:
     pipeline: Pipeline = field(default_factory=Pipeline)
     stages: tuple[StageUse, ...] = ()
     segments: Mapping[str, HeldSegment] = field(default_factory=dict)
@@ -60,7 +60,7 @@ class Tables:
             raise NotFoundError(f"The switch holds no segment {segment}.")
         return self.segments[segment]
 
-    def after(self, change: Change, loader: Loader) -> "Tables":
+    def after(self, change: NodeChange, loader: Loader) -> "DeviceTables":
         """With the change's banks taken out and put in. Raises `InputError` if they do not fit."""
         banks = {key: bank for key, bank in self.banks.items() if key not in change.remove_banks}
         for key, content in change.add_banks.items():
@@ -99,7 +99,9 @@ class Tables:
         return HeldBank(content, image.result.bank_in(cast(mmap, image.words), image.count))
 
 
-def check_pipeline(config: DeviceConfig, model: SwitchModel, held: Tables, loader: Loader) -> FittingPipeline:
+def check_pipeline(
+    config: DeviceConfig, model: SwitchModel, held: DeviceTables, loader: Loader
+) -> FittingPipeline:
     """Raises `InputError` with every limit that the pipeline breaks."""
     known = {segment.program: held.segments[segment.id].program for segment in held.pipeline.segments}
     programs = {}
@@ -132,14 +134,14 @@ def _stages_used(pipeline: Pipeline, needs: Mapping[str, Needs], model: SwitchMo
     return stages
 
 
-def compile_pipeline(fitting: FittingPipeline, loader: Loader) -> Tables:
+def compile_pipeline(fitting: FittingPipeline, loader: Loader) -> DeviceTables:
     segments = {}
     for name, program in fitting.programs.items():
         running = fitting.restarted.get(name) or engine.RunningSegment(
             loader.run(name, loading.segment_image, program)
         )
         segments[name] = HeldSegment(program, fitting.needs[name], running)
-    return Tables(fitting.pipeline, fitting.stages, segments)
+    return DeviceTables(fitting.pipeline, fitting.stages, segments)
 
 
 def _brought_program(name: str, config: DeviceConfig) -> bytes:

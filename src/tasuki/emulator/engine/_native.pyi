@@ -58,10 +58,10 @@ class Machine:
     def waiting_copies(self) -> int: ...
     def next_copy(self, frame: bytes, /) -> tuple[int, bytes, int]: ...
     def set_allowance(self, pps: float, bytes_per_s: float, packet_s: float, /) -> None:
-        """See `tasuki.forwarding.packets.Allowance`."""
+        """See `tasuki.forwarding.packets.CopyAllowance`."""
 
     def meet(self, revision: int, stamps: bool = True, /) -> int | None:
-        """See `tasuki.forwarding.packets.Runner`."""
+        """See `tasuki.forwarding.packets.SegmentRunner`."""
 
     def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...
     def replace_region(self, old: memoryview, new: memoryview, /) -> None:

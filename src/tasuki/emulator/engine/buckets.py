@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping
 
 from tasuki.emulator.engine.cells import INDEX_BYTES, Cells
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.forwarding.pages import Page, Shape, Span
+from tasuki.forwarding.pages import CellSpan, DeclaredShape, Page
 from tasuki.p4.metering.buckets import OWNER_BITS, TIME_BITS, TIME_POSITION
 from tasuki.program_clock import PROGRAM_CLOCK
 
@@ -36,7 +36,7 @@ class BucketCells(Cells):
         super().__init__(width_bits, size)
         self._booted_us = booted_us
 
-    def page_of(self, span: Span) -> Page:
+    def page_of(self, span: CellSpan) -> Page:
         # Rounded, so that two readings of the same cells are equal.
         return span.packed(round(self._booted_us(), -3))
 
@@ -52,7 +52,7 @@ class BucketCells(Cells):
         A deleted row's cell still names the row. So if the row comes back, it gets the buckets that it last
         used.
         """
-        self._reshape(Shape(self.width_bits, max(self.size, size)))
+        self._reshape(DeclaredShape(self.width_bits, max(self.size, size)))
         stride, owner_mask = words_for(self.width_bits), (1 << OWNER_BITS) - 1
         last_words = memoryview(self.values).cast("Q")[stride - 1 :: stride]
         homes = {row & owner_mask: index for row, index in cells_by_row.items() if index < self.size}

@@ -19,10 +19,10 @@ from tasuki.emulator.engine.memory import WORD_BYTES, zeroed
 from tasuki.errors import InputError
 from tasuki.forwarding.pages import (
     WRITTEN,
+    CellSpan,
+    DeclaredShape,
     Page,
     Presets,
-    Shape,
-    Span,
     cast_presets,
     cell_words,
     cells_in_a_page,
@@ -62,9 +62,9 @@ class Cells:
         self._owes_a_snapshot = False
         self._buffers: weakref.WeakValueDictionary[tuple[int, int, int], mmap.mmap]
         self._buffers = weakref.WeakValueDictionary()
-        self._use_buffers(Shape(width_bits, size))
+        self._use_buffers(DeclaredShape(width_bits, size))
 
-    def _use_buffers(self, shape: Shape) -> None:
+    def _use_buffers(self, shape: DeclaredShape) -> None:
         self.shape, self.width_bits, self.size = shape, shape.width_bits, shape.size
         self.values, self.marks = self.buffers_for(shape)
         self._head = memoryview(self.marks).cast("Q")
@@ -72,7 +72,7 @@ class Cells:
         self._stride = shape.stride
         self.value_bytes = -(-shape.width_bits // 8)
 
-    def buffers_for(self, shape: Shape) -> tuple[mmap.mmap, mmap.mmap]:
+    def buffers_for(self, shape: DeclaredShape) -> tuple[mmap.mmap, mmap.mmap]:
         """Returns the values and the marks that hold the cells whenever they have this shape."""
         value_words = shape.size * cell_words(shape.width_bits)
         mark_words = _HEAD_WORDS + -(-shape.size // WORD_BYTES)
@@ -84,14 +84,14 @@ class Cells:
         changed = self._head[CHANGED : CHANGED + 1]
         return self.values, self._cell_marks, changed, self.value_bytes, self._time_position
 
-    def take_up(self, shape: Shape, presets: Presets) -> None:
+    def take_up(self, shape: DeclaredShape, presets: Presets) -> None:
         """Gives the cells a version's shape, and sets the cells whose presets the version has changed."""
         self._reshape(shape)
         if self.is_new or presets != self._presets:
             self.preset(changed_presets(self._presets, presets))
             self._presets, self._owes_a_snapshot = presets, True
 
-    def _reshape(self, shape: Shape, *, keeps_cells: bool = True) -> None:
+    def _reshape(self, shape: DeclaredShape, *, keeps_cells: bool = True) -> None:
         old, writes = self.shape, self.writes
         if shape == old:
             return
@@ -139,7 +139,7 @@ class Cells:
             cells.update(span.nonzero())
         return cells
 
-    def _spans(self, start: int, stop: int, width_bits: int) -> Iterator[Span]:
+    def _spans(self, start: int, stop: int, width_bits: int) -> Iterator[CellSpan]:
         """Yields all that was ever written, without presets, in parts that are a page at this width."""
         while indexes := self.next_written(start, stop)[: cells_in_a_page(width_bits)]:
             yield self.copy_of(indexes)._replace(presets={})
@@ -153,12 +153,12 @@ class Cells:
                 first = found - HEAD_BYTES
         return range(first, min(stop, first + cells_in_a_page(self.width_bits)))
 
-    def copy_of(self, indexes: range) -> Span:
+    def copy_of(self, indexes: range) -> CellSpan:
         marks = self._cell_marks[indexes.start : indexes.stop].tobytes().replace(DIRTY, _CLEAN)
         values = self.values[indexes.start * self._stride : indexes.stop * self._stride]
-        return Span(indexes.start, marks, values, self.shape, self._presets)
+        return CellSpan(indexes.start, marks, values, self.shape, self._presets)
 
-    def page_of(self, span: Span) -> Page:
+    def page_of(self, span: CellSpan) -> Page:
         """Packs what `copy_of` has returned."""
         _native.note_progress()
         return span.packed()
@@ -236,7 +236,9 @@ class Cells:
         self.is_new = False
         if data.startswith(_SNAPSHOT_INDEX):
             end = _SNAPSHOT.size + _SNAPSHOT.unpack_from(data)[1]
-            shape, packed = msgspec.msgpack.decode(data[_SNAPSHOT.size : end], type=tuple[Shape, bytes])
+            shape, packed = msgspec.msgpack.decode(
+                data[_SNAPSHOT.size : end], type=tuple[DeclaredShape, bytes]
+            )
             self._reshape(shape, keeps_cells=False)
             if (presets := unpack_presets(packed)) != self._presets:
                 self._presets, self._owes_a_snapshot = presets, True
@@ -274,7 +276,7 @@ class Cells:
         return self.values[start : start + self.value_bytes]
 
 
-def _store(span: Span, values: mmap.mmap, marks: mmap.mmap) -> None:
+def _store(span: CellSpan, values: mmap.mmap, marks: mmap.mmap) -> None:
     start, stop, stride = span.indexes.start, span.indexes.stop, span.shape.stride
     marks[HEAD_BYTES + start : HEAD_BYTES + stop] = span.marks
     values[start * stride : stop * stride] = span.values

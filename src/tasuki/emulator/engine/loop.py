@@ -7,12 +7,12 @@ from tasuki.emulator.engine import _native
 from tasuki.emulator.engine.segment import Runner
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.kept_counts import KeptCounts
-from tasuki.forwarding.packets import NO_TAG, Exit, IngressRule, Records, Rule
+from tasuki.forwarding.packets import NO_TAG, GroupExit, IngressRule, Records, Rule
 from tasuki.program_clock import PROGRAM_CLOCK
 
 _VNI_KEY = 1 << 24
 _NO_OUTLET = -1
-_NO_ROUTE = Exit(_NO_OUTLET, 0)
+_NO_ROUTE = GroupExit(_NO_OUTLET, 0)
 
 
 def set_clock_origin(origin_us: int) -> None:
@@ -147,7 +147,7 @@ class NativeLoop:
         return _native.divide_batch(records, origins, most_bytes)
 
     def readdress(
-        self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
+        self, records: bytes, origins: bytes, tag: int, group: int, exit_: GroupExit, /
     ) -> tuple[bytes, bytes]:
         return _native.readdress_batch(records, origins, tag, group, exit_.tag, exit_.most_bytes)
 
@@ -167,7 +167,7 @@ def _words(numbers: Iterable[int]) -> bytes:
     return array("q", numbers).tobytes()
 
 
-def _exits(exits: Mapping[int, Exit | None]) -> bytes:
+def _exits(exits: Mapping[int, GroupExit | None]) -> bytes:
     words: list[int] = []
     for group, first in exits.items():
         for exit_ in (first or _NO_ROUTE).with_backups():

@@ -47,7 +47,7 @@ def room_to_wrap(word_count: int) -> mmap.mmap:
     return buffer
 
 
-class Counters:
+class CounterArray:
     """A counter array, or one segment's shards of it: the packets and the bytes of each cell."""
 
     def __init__(self, memory: CounterMemory) -> None:

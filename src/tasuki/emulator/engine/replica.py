@@ -22,9 +22,9 @@ from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES
 from tasuki.emulator.engine.packing import CHANGE_HEAD_WORDS, Packer
 from tasuki.emulator.engine.row_format import RowFormat
-from tasuki.entries import Change, Kind, items
+from tasuki.entries import ItemChange, ItemKind, items
 from tasuki.errors import InputError
-from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.feeds import FeedRecord
 from tasuki.p4 import Call, Masked, Range, cell_in, state_id
 
 Exclusive = Callable[[], AbstractContextManager[object]]
@@ -93,7 +93,7 @@ class Replica:
         self._written_bucket_cells: dict[str, dict[int, int]] = {}
         self._runners: weakref.WeakSet[_Runner] = weakref.WeakSet()
         self._collected_floor = 0
-        self._step = items.Step(_CHANGES_IN_A_STEP)
+        self._step = items.WorkSlice(_CHANGES_IN_A_STEP)
 
     @property
     def tables(self) -> tuple[str, ...]:
@@ -118,14 +118,14 @@ class Replica:
         for counters in self.counters.values():
             counters.release_all()
 
-    def apply(self, record: Record, /) -> Iterator[None]:
+    def apply(self, record: FeedRecord, /) -> Iterator[None]:
         for space, encoded in record.changes.items():
-            if space.kind not in (Kind.ROW, Kind.DEFAULT) or space.name not in self._formats:
+            if space.kind not in (ItemKind.ROW, ItemKind.DEFAULT) or space.name not in self._formats:
                 continue
             if space.name not in self._written:
                 self._begin_table(space.name)
             form, done = self._formats[space.name][1], 0
-            if space.kind is Kind.ROW and form.name not in self._written_bucket_cells:
+            if space.kind is ItemKind.ROW and form.name not in self._written_bucket_cells:
                 slots = self.counters[form.name].slots if form.has_counter else None
                 for words, count in self._packers[form.name].changes(encoded, slots):
                     self._write(form, record.revision, words)
@@ -137,9 +137,9 @@ class Replica:
                 yield from self._apply_one_by_one(form, space.kind, record.revision, rest)
 
     def _apply_one_by_one(
-        self, form: RowFormat, kind: Kind, revision: int, changes: Sequence[Change]
+        self, form: RowFormat, kind: ItemKind, revision: int, changes: Sequence[ItemChange]
     ) -> Iterator[None]:
-        pack = self._pack_row if kind is Kind.ROW else self._pack_default
+        pack = self._pack_row if kind is ItemKind.ROW else self._pack_default
         size_bytes, words = self._packers[form.name].change_words * WORD_BYTES, bytearray()
         for count, change in enumerate(changes, 1):
             if (packed := pack(form, change)) is not None:
@@ -207,7 +207,7 @@ class Replica:
                 self._call_lists.release(address)
         return bool(freed)
 
-    def _pack_row(self, form: RowFormat, change: Change) -> int | None:
+    def _pack_row(self, form: RowFormat, change: ItemChange) -> int | None:
         """Pack a changed row, or return None if only another version can hold it.
 
         Later records of the log delete or modify such rows.
@@ -253,7 +253,7 @@ class Replica:
             return self._data(form, [form.default], hit=False), False
         return (self._data(form, calls, hit=True, name=name), True) if form.can_hold(calls) else None
 
-    def _pack_default(self, form: RowFormat, change: Change) -> int:
+    def _pack_default(self, form: RowFormat, change: ItemChange) -> int:
         calls = items.calls_in(change.value) if change.value else ()
         data = self._data(form, calls if form.can_hold(calls) else [form.default], hit=False)
         if form.has_counter:

@@ -28,7 +28,7 @@ def arguments_of(table: Table) -> dict[str, tuple[Argument, ...]]:
     return arguments
 
 
-class Shape(NamedTuple):
+class TableWidths(NamedTuple):
     """A table's widths. Its key is `masked_words` and then `range_words`."""
 
     masked_words: int
@@ -87,9 +87,9 @@ class RowFormat:
         )
 
     @property
-    def shape(self) -> Shape:
+    def shape(self) -> TableWidths:
         data_words = (2 if self.has_selector else self.call_words) + self.has_counter + self.has_row_id
-        return Shape(self.key.masked_words, self.key.words - self.key.masked_words, data_words)
+        return TableWidths(self.key.masked_words, self.key.words - self.key.masked_words, data_words)
 
     def bounds(self, numbers: Sequence[int]) -> tuple[int, int] | None:
         """Lay out each key's mask and value, or lower and upper bound. Return None if no key can match."""

@@ -13,26 +13,26 @@ from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
 from tasuki.emulator.engine.cells import Cells
 from tasuki.emulator.engine.codegen.forks import FORKS
-from tasuki.emulator.engine.codegen.program import QUEUE_WORDS, QUEUES, Compiled, compile_program
-from tasuki.emulator.engine.codegen.statements import Region
+from tasuki.emulator.engine.codegen.program import QUEUE_WORDS, QUEUES, CompiledProgram, compile_program
+from tasuki.emulator.engine.codegen.statements import BoundBuffer
 from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.kept_counters import CounterMemory, Counts
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, wrapping, zeroed
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, CounterArray, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.emulator.engine.sandbox import Sandbox, cells_of
 from tasuki.emulator.engine.tables import lay_out
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
-from tasuki.forwarding.pages import RegisterCopy, Shape, presets_of
+from tasuki.forwarding.pages import DeclaredShape, RegisterCopy, presets_of
 from tasuki.p4 import (
     BUCKETS_PREFIX,
     DROP_PORT,
     RATES_PREFIX,
     Array,
     Entries,
+    OutputQueue,
     Program,
-    Queue,
     is_added,
 )
 from tasuki.p4.metering.rates import cells_by_row
@@ -57,7 +57,7 @@ class Runner:
 
     machine: Machine
     replica: Replica
-    registers: Mapping[str, tuple[Cells, Shape]]
+    registers: Mapping[str, tuple[Cells, DeclaredShape]]
     stamp: int = 0
     queue_words: memoryview | None = None
 
@@ -65,7 +65,7 @@ class Runner:
     def reads_queues(self) -> bool:
         return self.queue_words is not None
 
-    def set_queue(self, port: int, queue: Queue, /) -> None:
+    def set_queue(self, port: int, queue: OutputQueue, /) -> None:
         if self.queue_words is not None and port < DROP_PORT:
             self.queue_words[port * QUEUE_WORDS : (port + 1) * QUEUE_WORDS] = array("Q", queue)
 
@@ -100,7 +100,7 @@ def _result(port: int, frame: bytes, carried_bytes: int) -> Result:
 class SegmentImage:
     """All that it takes to run a program, without the program. `direct` names each table's counter."""
 
-    compiled: Compiled
+    compiled: CompiledProgram
     arrays: Mapping[str, Array]
     direct: Mapping[str, str]
     formats: tuple[RowFormat, ...]
@@ -153,7 +153,7 @@ class RunningSegment:
         self.machine_code = machine_code or MachineCode()
         self._own_cells = self.new_cells()
         # Both kinds of counter are keyed by the name that a counter has in an epoch.
-        self._counters: dict[str, Counters] = {}
+        self._counters: dict[str, CounterArray] = {}
         self._direct: dict[str, DirectCounter] = {}
         self.counter_memory: Callable[[str], CounterMemory] = lambda _: CounterMemory()
         """Says where a declared counter is to count, once a runner first needs it."""
@@ -200,7 +200,10 @@ class RunningSegment:
         replica = self.replica(entries, epoch=epoch) if isinstance(entries, Bank) else entries
         compiled, cells = self.image.compiled, {}
         for name, own in self._own_cells.items():
-            held, shape = (registers or {}).get(name, own), Shape(own.width_bits, own.size, name in signed)
+            held, shape = (
+                (registers or {}).get(name, own),
+                DeclaredShape(own.width_bits, own.size, name in signed),
+            )
             cells[name] = held, shape
             if held.is_new:
                 held.take_up(shape, replica.bank.presets.get(name, {}))
@@ -235,8 +238,8 @@ class RunningSegment:
         indexed = (each.name for each in self.image.arrays.values() if each.kind == "counter")
         return not all(map(is_added, (*indexed, *self.image.direct.values())))
 
-    def _declared(self) -> dict[str, Counters | DirectCounter]:
-        every: dict[str, Counters | DirectCounter] = {**self._counters, **self._direct}
+    def _declared(self) -> dict[str, CounterArray | DirectCounter]:
+        every: dict[str, CounterArray | DirectCounter] = {**self._counters, **self._direct}
         return {name: held for name, held in every.items() if not is_added(epoch_and_counter(name)[1])}
 
     def drop_counts_before(self, epoch: int) -> None:
@@ -280,11 +283,15 @@ class RunningSegment:
     def counter_words(self, counter: Array, epoch: int) -> memoryview:
         """Returns the packets and the bytes of each of a counter's cells."""
         if (name := in_epoch(counter.whole_name, epoch)) not in self._counters:
-            self._counters[name] = Counters(self._memory_of(counter.whole_name, epoch))
+            self._counters[name] = CounterArray(self._memory_of(counter.whole_name, epoch))
         return self._counters[name].values(counter.cells)
 
     def _buffer(
-        self, region: Region, replica: Replica, cells: Mapping[str, tuple[Cells, Shape]], epoch: int
+        self,
+        region: BoundBuffer,
+        replica: Replica,
+        cells: Mapping[str, tuple[Cells, DeclaredShape]],
+        epoch: int,
     ) -> mmap | memoryview:
         match region.kind:
             case "values" | "marks":

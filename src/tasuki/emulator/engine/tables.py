@@ -31,7 +31,7 @@ _HALF_WORD_MASK = (1 << 32) - 1
 _LINE_WORDS = 8
 
 
-class Row(NamedTuple):
+class EngineRow(NamedTuple):
     """`first` holds masks and lower bounds, and `second` values and upper bounds, laid out as the key is."""
 
     first: int
@@ -71,12 +71,12 @@ def _rows(form: RowFormat, entries: Sequence[Entry], orders: Sequence[int], word
             data = _data(form, number, entry.calls, words, hit=True)
             if form.has_row_id:
                 data = form.with_row_id(data, state_id(entry.match, entry.priority, form.key_changes))
-            rows.append(Row(*bounds, data))
+            rows.append(EngineRow(*bounds, data))
             ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | orders[number])
     return LaidOut(_as_bytes(form, rows), ranks.tobytes(), cells)
 
 
-def _as_bytes(form: RowFormat, rows: Sequence[Row]) -> bytes:
+def _as_bytes(form: RowFormat, rows: Sequence[EngineRow]) -> bytes:
     key_bytes, data_bytes = form.key.words * WORD_BYTES, form.shape.data_words * WORD_BYTES
     return b"".join(
         first.to_bytes(key_bytes, "little")
@@ -104,7 +104,7 @@ def _append_table(form: RowFormat, laid_out: LaidOut, miss_data: int, words: "ar
     for field in key.ranges:
         words.extend([0] * (words_for(field.bits) - 1) + [1])
     words.frombytes(laid_out.rows)
-    words.frombytes(_as_bytes(form, [Row(0, upper_bounds, miss_data)]))
+    words.frombytes(_as_bytes(form, [EngineRow(0, upper_bounds, miss_data)]))
     words.extend([0] * (-len(words) % _LINE_WORDS))
     # A tenant who cannot know the seed cannot choose keys that collide.
     kind, parts, index = build_index(memoryview(words)[address:], form.shape, random.getrandbits(WORD_BITS))

@@ -14,15 +14,15 @@ parcels      a request or a result, in a memory file that is handed on without a
 """
 
 from tasuki.emulator.loader.client import Loader
-from tasuki.emulator.loader.dispatcher import Limits, workers_that_fit
+from tasuki.emulator.loader.dispatcher import LoaderLimits, workers_that_fit
 from tasuki.emulator.loader.parcels import WithWords
 from tasuki.emulator.loader.service import LoaderService, own_loader
 from tasuki.emulator.loader.workers import KEPT_PROGRAMS
 
 __all__ = [
     "KEPT_PROGRAMS",
-    "Limits",
     "Loader",
+    "LoaderLimits",
     "LoaderService",
     "WithWords",
     "own_loader",

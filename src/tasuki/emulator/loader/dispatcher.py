@@ -19,7 +19,7 @@ from cachetools import TTLCache
 
 from tasuki import priorities
 from tasuki.emulator.loader import parcels
-from tasuki.emulator.loader.workers import Verdict, Worker
+from tasuki.emulator.loader.workers import LoaderVerdict, LoaderWorker
 
 _NODE_BYTES, _WORKER_BYTES = 15 << 20, 16 << 20
 _FEWEST_WORKERS = 64
@@ -36,7 +36,7 @@ def workers_that_fit(nodes: int) -> int:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class Limits:
+class LoaderLimits:
     usual_workers: int = field(default_factory=priorities.available_cores)
     most_workers: int = _FEWEST_WORKERS
     longest_stall_s: float = 0.5
@@ -47,7 +47,7 @@ class Limits:
 
 
 @dataclass(eq=False, slots=True)
-class _Job:
+class _LoaderJob:
     """`since_s` is when it came or, once it has a worker, when it began."""
 
     key: bytes
@@ -63,14 +63,14 @@ class _Job:
 class Dispatcher:
     """It has one thread, which makes it safe to fork."""
 
-    def __init__(self, requests: socket.socket, limits: Limits) -> None:
+    def __init__(self, requests: socket.socket, limits: LoaderLimits) -> None:
         self._requests, self._limits = requests, limits
         self._results = TTLCache[bytes, FileIO](_CACHE_BYTES, limits.keep_s, getsizeof=_charged_bytes)
-        self._jobs: dict[bytes, _Job] = {}
-        self._waiting = deque[_Job]()
-        self._busy: dict[Worker, _Job] = {}
-        self._idle: list[Worker] = []
-        self._ended: list[Worker] = []
+        self._jobs: dict[bytes, _LoaderJob] = {}
+        self._waiting = deque[_LoaderJob]()
+        self._busy: dict[LoaderWorker, _LoaderJob] = {}
+        self._idle: list[LoaderWorker] = []
+        self._ended: list[LoaderWorker] = []
         self._last_outcome_s = 0.0
         self._selector = selectors.DefaultSelector()
         self._selector.register(requests, selectors.EVENT_READ)
@@ -101,12 +101,12 @@ class Dispatcher:
         elif job := self._jobs.get(key):
             job.askers.append(asker)
         else:
-            self._jobs[key] = job = _Job(key, request, time.monotonic(), [asker])
+            self._jobs[key] = job = _LoaderJob(key, request, time.monotonic(), [asker])
             self._waiting.append(job)
             return
         request.close()
 
-    def _hear(self, worker: Worker) -> None:
+    def _hear(self, worker: LoaderWorker) -> None:
         """Take a worker's outcome, or the news of its death."""
         try:
             verdict, outcome = worker.outcome()
@@ -115,10 +115,10 @@ class Dispatcher:
             return
         job, self._last_outcome_s = self._busy.pop(worker), time.monotonic()
         self._finish(job, outcome)
-        if Verdict.IS_A_RESULT in verdict and _charged_bytes(outcome) <= _CACHE_BYTES // 2:
+        if LoaderVerdict.IS_A_RESULT in verdict and _charged_bytes(outcome) <= _CACHE_BYTES // 2:
             self._results[job.key] = outcome
         self._idle.append(worker)
-        if Verdict.CAN_GO_ON not in verdict:
+        if LoaderVerdict.CAN_GO_ON not in verdict:
             self._end(worker)
 
     def _begin_waiting_jobs(self) -> None:
@@ -140,10 +140,10 @@ class Dispatcher:
         is_stalled = stalled_s >= limits.longest_stall_s
         return len(self._busy) < (limits.most_workers if is_stalled else limits.usual_workers)
 
-    def _worker_for(self, job: _Job) -> Worker:
+    def _worker_for(self, job: _LoaderJob) -> LoaderWorker:
         """Prefer the worker that has parsed the job's segment, and then the one that has rested longest."""
         if not self._idle:
-            worker = Worker()
+            worker = LoaderWorker()
             self._selector.register(worker.socket, selectors.EVENT_READ, worker)
             return worker
         worker = max(self._idle, key=lambda each: job.segment in each.segments)
@@ -161,7 +161,7 @@ class Dispatcher:
         self._ended = [worker for worker in self._ended if not worker.has_gone()]
         self._results.expire()
 
-    def _end(self, worker: Worker) -> None:
+    def _end(self, worker: LoaderWorker) -> None:
         self._selector.unregister(worker.socket)
         worker.end()
         self._ended.append(worker)
@@ -170,7 +170,7 @@ class Dispatcher:
         else:
             self._idle.remove(worker)
 
-    def _finish(self, job: _Job, outcome: FileIO | None) -> None:
+    def _finish(self, job: _LoaderJob, outcome: FileIO | None) -> None:
         if self._jobs.get(job.key) is job:
             del self._jobs[job.key]
         job.request.close()

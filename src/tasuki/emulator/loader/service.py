@@ -11,7 +11,7 @@ from collections.abc import Iterator
 
 from tasuki.emulator.loader import parcels
 from tasuki.emulator.loader.client import Loader
-from tasuki.emulator.loader.dispatcher import Dispatcher, Limits
+from tasuki.emulator.loader.dispatcher import Dispatcher, LoaderLimits
 from tasuki.emulator.loader.workers import close_all_but
 
 
@@ -21,7 +21,7 @@ class LoaderService:
     Whenever the service is readable and no process serves it, the owner forks one that calls `serve`.
     """
 
-    def __init__(self, limits: Limits) -> None:
+    def __init__(self, limits: LoaderLimits) -> None:
         self._limits = limits
         self._asking, self._requests = parcels.socket_pair()
         self.loader = Loader(self._asking)
@@ -50,9 +50,9 @@ class LoaderService:
 
 
 @contextlib.contextmanager
-def own_loader(limits: Limits | None = None) -> Iterator[Loader]:
+def own_loader(limits: LoaderLimits | None = None) -> Iterator[Loader]:
     """Give a loader to a switch that no fork server has started. A thread stands in for the fork server."""
-    service, is_over = LoaderService(limits or Limits()), threading.Event()
+    service, is_over = LoaderService(limits or LoaderLimits()), threading.Event()
     keeper = threading.Thread(target=_keep_served, args=(service, is_over), name="loader", daemon=True)
     keeper.start()
     try:

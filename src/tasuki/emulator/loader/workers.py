@@ -19,14 +19,14 @@ _MOST_GROWTH_KIB = 96 << 10
 """A worker collects no garbage. It ends instead, after the job with which it has grown by this much."""
 
 
-class Verdict(enum.Flag):
+class LoaderVerdict(enum.Flag):
     """What a worker says along with an outcome."""
 
     IS_A_RESULT = enum.auto()
     CAN_GO_ON = enum.auto()
 
 
-class Worker:
+class LoaderWorker:
     """A fork of the dispatcher. `segments` are the last ones that it has worked on."""
 
     def __init__(self) -> None:
@@ -46,9 +46,9 @@ class Worker:
             self.segments.append(segment)
         parcels.send(self.socket, b"job", [request])
 
-    def outcome(self) -> tuple[Verdict, FileIO]:
+    def outcome(self) -> tuple[LoaderVerdict, FileIO]:
         note, [descriptor] = parcels.receive(self.socket, 1)
-        return Verdict(note[0]), FileIO(descriptor)
+        return LoaderVerdict(note[0]), FileIO(descriptor)
 
     def end(self) -> None:
         os.kill(self._pid, signal.SIGKILL)
@@ -76,9 +76,9 @@ def _serve(sock: socket.socket) -> NoReturn:
             _, [descriptor] = parcels.receive(sock, 1)
             with FileIO(descriptor) as request:
                 outcome = _outcome(request)
-            verdict = Verdict(0) if isinstance(outcome, Exception) else Verdict.IS_A_RESULT
+            verdict = LoaderVerdict(0) if isinstance(outcome, Exception) else LoaderVerdict.IS_A_RESULT
             if (verdict or isinstance(outcome, TasukiError)) and _peak_kib() < most_kib:
-                verdict |= Verdict.CAN_GO_ON
+                verdict |= LoaderVerdict.CAN_GO_ON
             with parcels.pack(outcome) as parcel:
                 parcels.send(sock, bytes([verdict.value]), [parcel])
     finally:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S
 from tasuki.emulator.node.trend import Trend
-from tasuki.wire.overload import Severity
+from tasuki.wire.overload import NoticeSeverity
 
 CATCH_UP_S = 1.0
 EXACT_CATCH_UP_S = 0.001  # The event loop's timers are no finer.
@@ -36,7 +36,7 @@ _FLOOD_WINDOW_S = 0.19
 
 
 @dataclass(frozen=True, slots=True)
-class Capacity:
+class SpareCapacity:
     """A token bucket that keeps up to `depth_bytes` of unused capacity, and the queue for excess.
 
     A process that is scheduled late sends a burst that real hardware would have spread out. The lull
@@ -54,12 +54,14 @@ class Capacity:
         return (self.depth_bytes - self.queue_bytes) / 2
 
 
-def capacity_of(mbps: float | None, catch_up_s: float) -> Capacity:
+def capacity_of(mbps: float | None, catch_up_s: float) -> SpareCapacity:
     """With no `mbps`, as on an uplink, only what waits for a silent neighbour is bounded."""
     if mbps is None:
-        return Capacity(1e18, FULL_BYTES, 0)
+        return SpareCapacity(1e18, FULL_BYTES, 0)
     bytes_per_s = mbps * 1e6 / 8
-    return Capacity(bytes_per_s, bytes_per_s * catch_up_s, max(bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES))
+    return SpareCapacity(
+        bytes_per_s, bytes_per_s * catch_up_s, max(bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES)
+    )
 
 
 class LinkState(NamedTuple):
@@ -75,7 +77,7 @@ _IDLE = LinkState()
 
 class Complaint(NamedTuple):
     deployment: str
-    severity: Severity
+    severity: NoticeSeverity
     stood_s: float
 
 
@@ -128,7 +130,7 @@ class Backlog:
         return now - self._looked_at >= _LOOK_EVERY_S
 
     def look(
-        self, sizes_bytes: Mapping[str, int], capacity: Capacity, now: float, link: LinkState = _IDLE
+        self, sizes_bytes: Mapping[str, int], capacity: SpareCapacity, now: float, link: LinkState = _IDLE
     ) -> list[Complaint]:
         """`sizes_bytes` has what waits, for each deployment that has anything."""
         if not sizes_bytes:
@@ -147,17 +149,17 @@ class Backlog:
             queue = self._long[deployment] = earlier.get(deployment) or _LongQueue(now, now, owed_bytes)
             queue.measure(owed_bytes, capacity.bytes_per_s, now)
             if is_full:
-                complaints.append(Complaint(deployment, Severity.FULL, _LOOK_EVERY_S))
+                complaints.append(Complaint(deployment, NoticeSeverity.FULL, _LOOK_EVERY_S))
             elif now > queue.since:
-                complaints.append(Complaint(deployment, Severity.EXCESS, now - queue.since))
+                complaints.append(Complaint(deployment, NoticeSeverity.EXCESS, now - queue.since))
             if size_bytes < DEEP_QUEUE_S * capacity.bytes_per_s:
                 queue.is_overload = False
                 continue
             if now > queue.growing_since:
-                complaints.append(Complaint(deployment, Severity.STANDING, now - queue.growing_since))
+                complaints.append(Complaint(deployment, NoticeSeverity.STANDING, now - queue.growing_since))
                 queue.is_overload |= now - queue.growing_since >= LONG_OVERLOAD_S
             if (growth := queue.steady_growth_bytes_per_s) >= capacity.bytes_per_s:
-                complaints.append(Complaint(deployment, Severity.FLOOD, growth + capacity.bytes_per_s))
+                complaints.append(Complaint(deployment, NoticeSeverity.FLOOD, growth + capacity.bytes_per_s))
         return complaints
 
     def _may_run_out(self, total_bytes: int, now: float) -> bool:
@@ -179,7 +181,7 @@ class Backlog:
         self._trend = self._trend or Trend(now, total_bytes, link.sent_bytes)
         self._trend.measure(now, total_bytes, link.sent_bytes)
         return [
-            Complaint(deployment, Severity.STANDING, LONG_OVERLOAD_S)
+            Complaint(deployment, NoticeSeverity.STANDING, LONG_OVERLOAD_S)
             for deployment, size_bytes in sizes_bytes.items()
             if self._trend.is_overload and 2 * size_bytes * len(sizes_bytes) >= total_bytes
         ]

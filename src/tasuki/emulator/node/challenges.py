@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from tasuki.emulator.datapath.frames import Challenge, Proof
-from tasuki.emulator.node.link import Link
+from tasuki.emulator.node.link import NodeLink
 from tasuki.errors import InputError
 from tasuki.wire.keyring import Keyring
 
@@ -20,7 +20,7 @@ _NONCE_BYTES = 16
 
 
 @dataclass(slots=True)
-class _Unanswered:
+class _UnansweredChallenge:
     nonce: bytes
     looks: int = 0
 
@@ -31,25 +31,25 @@ class Challenges:
     def __init__(self, name: str, keyring: Keyring) -> None:
         self._name, self._keyring = name, keyring
         self._secrets = keyring.keys.secrets
-        self._unanswered: dict[Link, _Unanswered] = {}
+        self._unanswered: dict[NodeLink, _UnansweredChallenge] = {}
 
     def are_due(self) -> bool:
         return bool(self._unanswered) or self._keyring.has_ended_any(self._secrets)
 
-    def look(self, links: Iterable[Link]) -> Iterator[Link]:
+    def look(self, links: Iterable[NodeLink]) -> Iterator[NodeLink]:
         """Challenges every session if a secret has ended. Yields the links whose proof is overdue."""
         if self._keyring.has_ended_any(self._secrets):
             self._secrets = self._keyring.keys.secrets
             for link in links:
                 if link.session and link not in self._unanswered:
-                    self._unanswered[link] = _Unanswered(nonce := os.urandom(_NONCE_BYTES))
+                    self._unanswered[link] = _UnansweredChallenge(nonce := os.urandom(_NONCE_BYTES))
                     link.say(Challenge(nonce))
         for link, unanswered in list(self._unanswered.items()):
             unanswered.looks += 1
             if unanswered.looks > LOOKS_FOR_A_PROOF:
                 yield link
 
-    def hear(self, link: Link, message: Challenge | Proof) -> None:
+    def hear(self, link: NodeLink, message: Challenge | Proof) -> None:
         """Raises InputError for a wrong proof."""
         own, neighbour = self._name.encode(), link.neighbour.encode()
         if isinstance(message, Challenge):
@@ -59,5 +59,5 @@ class Challenges:
                 raise InputError(f"{link.neighbour} does not know the cluster's new secret.")
             self.forget(link)
 
-    def forget(self, link: Link) -> None:
+    def forget(self, link: NodeLink) -> None:
         self._unanswered.pop(link, None)

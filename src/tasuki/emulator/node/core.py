@@ -23,7 +23,7 @@ from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.grown import GrownTracer
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
-from tasuki.emulator.node.links import Links
+from tasuki.emulator.node.links import NodeLinks
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
 from tasuki.emulator.node.register_log import RegisterLog
@@ -52,7 +52,15 @@ from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.machine.custody import NO_LOG
 from tasuki.forwarding.node import RETRY_S
-from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
+from tasuki.forwarding.packets import (
+    EXCESS,
+    MARKER,
+    NO_TAG,
+    SegmentRunner,
+    record,
+    split_records,
+    vxlan_header,
+)
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import Holding, Stamp
@@ -85,7 +93,7 @@ class Node:
         fabric: Fabric,
         directory: Directory,
         *,
-        segments: Callable[[Binding, Mapping[str, Cells]], Runner],
+        segments: Callable[[Binding, Mapping[str, Cells]], SegmentRunner],
         on_change: Callable[[], None],
         on_traffic: Callable[[], None] = lambda: None,
         on_passing: Callable[[], None] = lambda: None,
@@ -150,7 +158,7 @@ class Node:
                 self._log.start(self._machine, self.exclusive)
             if awaits_ports:
                 self._machine.await_ports(None)
-            self._links = Links(
+            self._links = NodeLinks(
                 self.name,
                 self._cabling,
                 self._directory,
@@ -489,7 +497,7 @@ class Node:
         """The segments that an entry which has not closed can run."""
         return self._machine.open_segments()
 
-    def runner(self, generation: int, segment: int) -> Runner | None:
+    def runner(self, generation: int, segment: int) -> SegmentRunner | None:
         return self._machine.runner(generation, segment)
 
     def cells(self, register_id: str) -> Cells | None:

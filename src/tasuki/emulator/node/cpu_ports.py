@@ -20,9 +20,9 @@ from tasuki.emulator.node.queue_log import Boots, QueueLog, Queues, recover
 from tasuki.errors import UnavailableError
 from tasuki.forwarding.controller_queue import (
     PACKET_IN,
-    Batch,
     ControllerQueue,
     HandOver,
+    ListenerBatch,
     Message,
     SavedQueue,
 )
@@ -193,7 +193,7 @@ class CpuPorts:
         if arrival := self._arrivals.pop(deployment, None):
             arrival.set()
 
-    def serve(self, order: QueueOrder) -> Batch:
+    def serve(self, order: QueueOrder) -> ListenerBatch:
         self._require_queues()
         queue = self._queues[order.deployment]
         waiting_before = len(queue)
@@ -205,7 +205,7 @@ class CpuPorts:
             self._on_change()
         return batch
 
-    async def carry_out(self, order: QueueOrder) -> Batch:
+    async def carry_out(self, order: QueueOrder) -> ListenerBatch:
         """With nothing to give, it answers as soon as a message comes, or once the order's wait is over.
 
         An order that has waited takes nothing, since the stream that it was for may have ended meanwhile.

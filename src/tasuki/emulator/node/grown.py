@@ -36,7 +36,7 @@ from tasuki.emulator.engine import fingerprint
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.fabric import Port
 from tasuki.forwarding import Grown, MayGrow, NodeMachine, NodeRoutes, Outgrown, Rewritten
-from tasuki.forwarding.packets import TRACE_BODY, Allowance, split_records
+from tasuki.forwarding.packets import TRACE_BODY, CopyAllowance, split_records
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import GrownPacket, notice_socket, send_grown, take_notices
 
@@ -56,7 +56,7 @@ _log = structlog.get_logger()
 
 
 @dataclass(slots=True)
-class _Lot(Generic[_Original]):
+class _FrameLot(Generic[_Original]):
     """Most lots are never looked at, so each is indexed only when it first is."""
 
     records: bytes
@@ -64,17 +64,17 @@ class _Lot(Generic[_Original]):
     originals: dict[int, list[_Original]] | None = None
 
 
-class Memory(Generic[_Original]):
+class GrownFrames(Generic[_Original]):
     """What the latest large frames at one place were made from. `read` gives a record's fingerprint too."""
 
     def __init__(self, read: Callable[[bytes], tuple[int, _Original]]) -> None:
         self._read = read
-        self._lots: deque[_Lot[_Original]] = deque()
+        self._lots: deque[_FrameLot[_Original]] = deque()
         self._packets = self._size_bytes = 0
         self._searched_until = 0.0
 
     def remember(self, records: bytes, packets: int) -> None:
-        self._lots.append(_Lot(records, packets))
+        self._lots.append(_FrameLot(records, packets))
         self._packets += packets
         self._size_bytes += len(records)
         while self._packets > MOST_REMEMBERED_FRAMES or self._size_bytes > MOST_REMEMBERED_BYTES:
@@ -118,8 +118,8 @@ class GrownTracer:
         turn: Callable[[], AbstractContextManager[None]],
     ) -> None:
         self._node, self._directory, self._machine, self._turn = node, directory, machine, turn
-        self._allowances: dict[str, Allowance] = {}
-        self._memories: dict[tuple[str, int], Memory[tuple[int, int]]] = {}  # By deployment and step.
+        self._allowances: dict[str, CopyAllowance] = {}
+        self._memories: dict[tuple[str, int], GrownFrames[tuple[int, int]]] = {}  # By deployment and step.
         self._socket: socket.socket | None = None
 
     def close(self) -> None:
@@ -147,12 +147,12 @@ class GrownTracer:
     def remember(self, rewritten: Rewritten) -> None:
         key = rewritten.deployment, rewritten.step
         if key not in self._memories:
-            self._memories[key] = Memory(_read_rewritten)
+            self._memories[key] = GrownFrames(_read_rewritten)
         self._memories[key].remember(rewritten.records, rewritten.packets)
 
     def report(self, grown: Grown, now: float) -> None:
         routes = grown.routes
-        allowance = self._allowances.setdefault(routes.deployment, Allowance(_REPORTS_PER_S, 0))
+        allowance = self._allowances.setdefault(routes.deployment, CopyAllowance(_REPORTS_PER_S, 0))
         for _, body in split_records(grown.records):
             if not allowance.spend(0, now):
                 return
@@ -163,7 +163,7 @@ class GrownTracer:
 
     def report_outgrown(self, outgrown: Outgrown) -> None:
         routes, now = outgrown.routes, time.monotonic()
-        allowance = self._allowances.setdefault(routes.deployment, Allowance(_REPORTS_PER_S, 0))
+        allowance = self._allowances.setdefault(routes.deployment, CopyAllowance(_REPORTS_PER_S, 0))
         steps = sorted((step for name, step in self._memories if name == routes.deployment), reverse=True)
         for _, frame in split_records(outgrown.records):
             if len(frame) <= outgrown.most_bytes:
@@ -227,8 +227,8 @@ class GrownAnswerer:
             for deployment, port, starts in msgspec.msgpack.decode(inherited, type=_Bequest):
                 for start in starts:
                     self._inherited[deployment, port.port, start.fingerprint] = port, start
-        self._memories: defaultdict[tuple[str, Port], Memory[bytes]] = defaultdict(
-            lambda: Memory(lambda frame: (fingerprint(frame), frame))
+        self._memories: defaultdict[tuple[str, Port], GrownFrames[bytes]] = defaultdict(
+            lambda: GrownFrames(lambda frame: (fingerprint(frame), frame))
         )
 
     def remember(self, deployment: str, batch: MayGrow) -> None:

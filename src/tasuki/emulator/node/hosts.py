@@ -38,7 +38,7 @@ from tasuki.wire.keyring import edition_of
 from tasuki.wire.overload import (
     EVERY_DEPLOYMENT,
     GrownPacket,
-    Severity,
+    NoticeSeverity,
     notice_socket,
     take_notices,
     tell_relay,
@@ -295,7 +295,7 @@ class Hosts:
             self._answer_grown(grown)
         if not notices and not self._next_step:
             return
-        starved_s = notices.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
+        starved_s = notices.get((EVERY_DEPLOYMENT, NoticeSeverity.EXCESS), 0)
         if self._load and starved_s:
             self._load.note_starved(starved_s, time.monotonic())
         # Most notices of a full machine limit only excess, and most ports have none.
@@ -365,6 +365,8 @@ class Hosts:
 
 
 def _heard(notices: Mapping[tuple[str, int], float], deployment: str) -> Heard:
-    excess_s, stood_s, full_s, flood_bytes_per_s = (notices.get((deployment, each), 0) for each in Severity)
-    starved_s = notices.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
+    excess_s, stood_s, full_s, flood_bytes_per_s = (
+        notices.get((deployment, each), 0) for each in NoticeSeverity
+    )
+    starved_s = notices.get((EVERY_DEPLOYMENT, NoticeSeverity.EXCESS), 0)
     return Heard(stood_s, max(excess_s, starved_s), full_s > 0, flood_bytes_per_s)

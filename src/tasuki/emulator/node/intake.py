@@ -28,7 +28,7 @@ from tasuki.emulator.node.senders import (
     RETURN,
     SET_SOURCE_ASIDE,
     SHIFT_RIGHT,
-    Instruction,
+    FilterInstruction,
     assemble,
     check_sender,
     filter_senders,
@@ -58,7 +58,7 @@ _SO_TIMESTAMPNS = 35  # Linux's, which the socket module lacks.
 
 
 @dataclass(slots=True)
-class _Queue:
+class _SocketQueue:
     socket: socket.socket
     takes_trains: bool
     vni: int | None = None
@@ -73,7 +73,7 @@ class _Bequest(msgspec.Struct, frozen=True):
     sender_rules: tuple[SenderRule, ...]
 
 
-class Source(NamedTuple):
+class IntakeSource(NamedTuple):
     """A socket to read, and the VNI that is steered to it. What `elder` holds came first."""
 
     socket: socket.socket
@@ -97,7 +97,7 @@ class Intake:
     ) -> None:
         self._address, self._machine, self._name = address, machine, name
         self._default_senders = default_senders
-        self._queues: list[_Queue] = []
+        self._queues: list[_SocketQueue] = []
         self._sender_rules: tuple[SenderRule, ...] = ()
         self._deployments: Mapping[int, str] = {}
         self._guarded: Guarded | None = None
@@ -121,7 +121,9 @@ class Intake:
         bequest = msgspec.msgpack.decode(note, type=_Bequest)
         self._sender_rules = bequest.sender_rules
         if sockets:
-            self._queues = [_Queue(sock, *each) for sock, each in zip(sockets, bequest.queues, strict=True)]
+            self._queues = [
+                _SocketQueue(sock, *each) for sock, each in zip(sockets, bequest.queues, strict=True)
+            ]
             self._filter_all(self._sender_rules)  # The predecessor may have had other default senders.
         else:
             self._copy_queues(bequest)
@@ -178,14 +180,14 @@ class Intake:
         """While it is, `follow_rates` must be called now and then, traffic or none."""
         return self._guarded is not None
 
-    def sources(self) -> Iterator[Source]:
+    def sources(self) -> Iterator[IntakeSource]:
         """Yields the sockets to read.
 
         Sockets for trains go first, since a guard may stop trains at any moment.
         """
         for queue in self._queues:
             elder = None if queue.takes_trains else self._queue_of(queue.vni, takes_trains=True)
-            yield Source(queue.socket, queue.vni, elder.socket if elder else None)
+            yield IntakeSource(queue.socket, queue.vni, elder.socket if elder else None)
 
     def deployment_at(self, descriptor: int) -> str:
         """Returns a socket's deployment. The socket that takes all other VNIs has none."""
@@ -310,32 +312,35 @@ class Intake:
         if self._guarded:
             self._guarded.release()
 
-    def _queue_of(self, vni: int | None, *, takes_trains: bool) -> _Queue | None:
+    def _queue_of(self, vni: int | None, *, takes_trains: bool) -> _SocketQueue | None:
         """With no VNI, returns a spare one."""
         return next((q for q in self._queues[1:] if (q.vni, q.takes_trains) == (vni, takes_trains)), None)
 
-    def _assign_queue(self, vni: int, *, takes_trains: bool) -> _Queue:
+    def _assign_queue(self, vni: int, *, takes_trains: bool) -> _SocketQueue:
         queue = self._queue_of(None, takes_trains=takes_trains) or self._add_queue(takes_trains=takes_trains)
         queue.vni, queue.deployment = vni, self._deployments[vni]
         return queue
 
-    def _add_queue(self, *, takes_trains: bool) -> _Queue:
+    def _add_queue(self, *, takes_trains: bool) -> _SocketQueue:
         guard = partial(filter_senders, rules=self._sender_rules, default_senders=self._default_senders)
         host, port = self._address.host, self._address.port
         sock = listening_socket(host, port, trains=takes_trains, shared=True, guard=guard)
         sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
-        self._queues.append(_Queue(sock, takes_trains))
+        self._queues.append(_SocketQueue(sock, takes_trains))
         return self._queues[-1]
 
     def _program(self, *, checks_senders: bool = False) -> bytes:
-        program = [Instruction(LOAD_WORD, _VNI_OFFSET_BYTES), Instruction(SHIFT_RIGHT, 8)]
+        program = [FilterInstruction(LOAD_WORD, _VNI_OFFSET_BYTES), FilterInstruction(SHIFT_RIGHT, 8)]
         if checks_senders:
-            checks = check_sender(self._rules_of_ports(), self._default_senders, Instruction(RETURN, 0))
+            checks = check_sender(self._rules_of_ports(), self._default_senders, FilterInstruction(RETURN, 0))
             program = [*SET_SOURCE_ASIDE, *program, *checks, *program]
         for number, queue in enumerate(self._queues):
             if queue.vni is not None and queue.takes_trains == (queue.vni in self._train_vnis):
-                program += [Instruction(JUMP_IF_EQUAL, queue.vni, if_false=1), Instruction(RETURN, number)]
-        return assemble([*program, Instruction(RETURN, 0)])
+                program += [
+                    FilterInstruction(JUMP_IF_EQUAL, queue.vni, if_false=1),
+                    FilterInstruction(RETURN, number),
+                ]
+        return assemble([*program, FilterInstruction(RETURN, 0)])
 
     def _rules_of_ports(self) -> list[SenderRule]:
         rules = []

@@ -9,7 +9,7 @@ import socket
 from collections.abc import Callable
 
 from tasuki.emulator.datapath import Datapath, frames
-from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Backlog, Capacity, Complaint, LinkState
+from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Backlog, Complaint, LinkState, SpareCapacity
 from tasuki.forwarding import NodeMachine
 from tasuki.forwarding.messages import Goodbye
 
@@ -19,10 +19,12 @@ Tap = Callable[[bool, bytes], None]
 """Is given whether this node sent some records, and the records."""
 
 
-class Link:
+class NodeLink:
     """All methods need the datapath's lock."""
 
-    def __init__(self, neighbour: str, machine: NodeMachine, datapath: Datapath, capacity: Capacity) -> None:
+    def __init__(
+        self, neighbour: str, machine: NodeMachine, datapath: Datapath, capacity: SpareCapacity
+    ) -> None:
         self.neighbour = neighbour
         self.number = machine.link_numbers[neighbour]
         self.session: socket.socket | None = None
@@ -39,7 +41,7 @@ class Link:
         """Whether it has a session, and that leads to another machine."""
         return self.session is not None and self.session.family != socket.AF_UNIX
 
-    def resize(self, capacity: Capacity) -> None:
+    def resize(self, capacity: SpareCapacity) -> None:
         if capacity != self._capacity:
             self._capacity = capacity
             self._datapath.add_link(

@@ -19,7 +19,7 @@ from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.challenges import LOOK_EVERY_S, Challenges
 from tasuki.emulator.node.greeting import Greeting
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
-from tasuki.emulator.node.link import Link
+from tasuki.emulator.node.link import NodeLink
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import send_notices
 from tasuki.errors import InputError
@@ -47,7 +47,7 @@ MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may
 _log = structlog.get_logger()
 
 
-class Links:
+class NodeLinks:
     """Methods need the datapath's lock. Timers and tasks take it with `turn`."""
 
     def __init__(
@@ -64,8 +64,8 @@ class Links:
         catch_up_s: float,
     ) -> None:
         self.in_service = True
-        self.by_neighbour: dict[str, Link] = {}
-        self._by_number: dict[int, Link] = {}
+        self.by_neighbour: dict[str, NodeLink] = {}
+        self._by_number: dict[int, NodeLink] = {}
         self._name, self._machine, self._datapath = name, machine, datapath
         self._turn, self._load = turn, load
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
@@ -82,8 +82,8 @@ class Links:
         self._unconnected: set[str] = set()
         self._watched: frozenset[str] = frozenset()
         # For how many checks this process has watched a probe or a dial go unanswered.
-        self._silent_checks: dict[Link, int] = {}
-        self._greetings: dict[Link, Greeting] = {}
+        self._silent_checks: dict[NodeLink, int] = {}
+        self._greetings: dict[NodeLink, Greeting] = {}
         self._next_check: asyncio.TimerHandle | None = None
         self._challenges = Challenges(name, directory.keyring)
         self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
@@ -100,7 +100,7 @@ class Links:
                 if link.session and neighbour in moved:
                     self._fail(link, "the neighbour has moved to another machine")
             else:
-                link = Link(neighbour, self._machine, self._datapath, capacity)
+                link = NodeLink(neighbour, self._machine, self._datapath, capacity)
                 self.by_neighbour[neighbour] = self._by_number[link.number] = link
 
     def close(self) -> None:
@@ -160,7 +160,7 @@ class Links:
             self._machine.suspect(link.neighbour, is_suspect=False)
 
     def _receive(
-        self, link: Link, decode: Callable[[bytes], Message | frames.SessionMessage], body: bytes
+        self, link: NodeLink, decode: Callable[[bytes], Message | frames.SessionMessage], body: bytes
     ) -> None:
         try:
             if isinstance(message := decode(body), Goodbye):
@@ -173,7 +173,7 @@ class Links:
         except InputError as error:
             self._fail(link, error)
 
-    def _fail(self, link: Link, reason: object) -> None:
+    def _fail(self, link: NodeLink, reason: object) -> None:
         _log.debug("session ended", neighbour=link.neighbour, reason=str(reason))
         self.hang_up(link.neighbour)
         self._machine.end_session(link.neighbour)
@@ -224,12 +224,12 @@ class Links:
                 elif link.session and 3 * self._silent_checks[link] >= fence_checks:
                     self._machine.suspect(link.neighbour, is_suspect=True)
 
-    def _end_silence(self, link: Link) -> None:
+    def _end_silence(self, link: NodeLink) -> None:
         self._silent_checks.pop(link, None)
         if greeting := self._greetings.pop(link, None):
             greeting.cancel()
 
-    def _dead_interval(self, link: Link) -> int:
+    def _dead_interval(self, link: NodeLink) -> int:
         """Returns how long a link's neighbour may be silent, in fence times."""
         process_state = self._process_states.of(link.neighbour)
         # However busy its process is, its kernel would answer.
@@ -246,7 +246,7 @@ class Links:
             return _FENCES_FOR_A_SECOND_SYN if full else 1
         return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
 
-    def _is_only_busy(self, link: Link, process_state: ProcessState) -> bool:
+    def _is_only_busy(self, link: NodeLink, process_state: ProcessState) -> bool:
         """Says whether a neighbour on another machine is in reach, and nothing shows it stopped or hung."""
         if process_state >= ProcessState.STOPPED:
             return False
@@ -274,14 +274,14 @@ class Links:
 
     # Opening sessions
 
-    def _dial(self, link: Link) -> None:
+    def _dial(self, link: NodeLink) -> None:
         self._waiting_bytes[link.neighbour] = sum(self._machine.waiting_bytes(link.neighbour).values())
         if link.neighbour not in self._dials:
             self._silent_checks[link] = 0
             self._unconnected.add(link.neighbour)
             self._dials[link.neighbour] = self._loop.create_task(self._keep_dialling(link))
 
-    async def _keep_dialling(self, link: Link) -> None:
+    async def _keep_dialling(self, link: NodeLink) -> None:
         on_connect = partial(self._unconnected.discard, link.neighbour)
         while link.session is None:
             queued = self._waiting_bytes[link.neighbour]
@@ -316,7 +316,7 @@ class Links:
                 else:
                     self._dial(link)
 
-    def _begin(self, link: Link, session: socket.socket) -> None:
+    def _begin(self, link: NodeLink, session: socket.socket) -> None:
         if link.session:
             self._fail(link, "the neighbour opened another session")
         self.hang_up(link.neighbour)

@@ -15,7 +15,7 @@ from tasuki.emulator.node.trend import WINDOW_S, Trend
 from tasuki.forwarding import NO_DEPLOYMENT, NodeMachine, NodeRoutes
 from tasuki.forwarding.machine.traffic.holds import MOST_HELD_BYTES
 from tasuki.wire.directory import Directory
-from tasuki.wire.overload import Severity, send_notice, tell_relay
+from tasuki.wire.overload import NoticeSeverity, send_notice, tell_relay
 
 # A node that is behind wants a whole core. If it gets less than this, others are in its way.
 _STARVED_BELOW_CORES = 0.75
@@ -63,7 +63,7 @@ class Overload:
         """A link is behind. Limits the deployments that take this node's time, and everyone's excess."""
         blamed = {routes.generation for routes in heaviest(work)}
         for routes, _ in work:
-            severity = Severity.STANDING if routes.generation in blamed else Severity.EXCESS
+            severity = NoticeSeverity.STANDING if routes.generation in blamed else NoticeSeverity.EXCESS
             send_notices(directory, [routes], stood_s, severity)
         self._report_starving(directory, stood_s)
 
@@ -71,7 +71,7 @@ class Overload:
         """A socket for hosts is behind. That limits its own deployment, here, and never another's."""
         if deployment != NO_DEPLOYMENT:
             stood_s = self.judge_intake(deployment, stood_s, time.monotonic())
-            send_notice(directory, [self._node], deployment, Severity.STANDING, stood_s)
+            send_notice(directory, [self._node], deployment, NoticeSeverity.STANDING, stood_s)
             self._report_starving(directory, stood_s)
 
     def report_deferred(self, directory: Directory, machine: NodeMachine, now: float) -> None:
@@ -88,7 +88,9 @@ class Overload:
             (trend := self._deferred_trends[deployment]).measure(now, size_bytes)
             stood_s = _as_judged(now - self._deferred_since[deployment], is_overload=trend.is_overload)
             if stood_s >= _STANDING_S:
-                severity = Severity.FULL if size_bytes > MOST_HELD_BYTES / 2 else Severity.STANDING
+                severity = (
+                    NoticeSeverity.FULL if size_bytes > MOST_HELD_BYTES / 2 else NoticeSeverity.STANDING
+                )
                 send_notices(directory, machine.routes_of(deployment), stood_s, severity)
                 self._told_of_deferred_at = now
 
@@ -96,7 +98,7 @@ class Overload:
         """Has packets shed where they enter, before they overflow a hold. A slow flip can fill one."""
         if now - self._told_of_holds_at >= _TELL_EVERY_S:
             for deployment in machine.nearly_full_holds():
-                send_notices(directory, machine.routes_of(deployment), _STANDING_S, Severity.FULL)
+                send_notices(directory, machine.routes_of(deployment), _STANDING_S, NoticeSeverity.FULL)
                 self._told_of_holds_at = now
 
     def _report_starving(self, directory: Directory, stood_s: float) -> None:
@@ -121,7 +123,7 @@ def send_notices(
     directory: Directory,
     generations: Sequence[NodeRoutes],
     stood_s: float,
-    severity: Severity = Severity.STANDING,
+    severity: NoticeSeverity = NoticeSeverity.STANDING,
 ) -> None:
     for routes in generations:
         send_notice(directory, routes.ingresses, routes.deployment, severity, stood_s)

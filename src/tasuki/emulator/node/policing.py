@@ -135,7 +135,7 @@ class Policer:
     def step(
         self, stood_s: float, excess_s: float = 0, *, is_full: bool = False, flood_bytes_per_s: float = 0
     ) -> None:
-        """Moves the limits, by the longest that notices of each `Severity` say a queue has stood, or 0."""
+        """Moves the limits, by the longest that notices of each severity say a queue has stood, or 0."""
         within, beyond = self.limits
         has_notice = stood_s or excess_s or is_full or flood_bytes_per_s
         self._quiet_steps = 0 if has_notice else self._quiet_steps + 1

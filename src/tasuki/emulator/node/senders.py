@@ -37,20 +37,20 @@ _ALL_BYTES = (1 << 32) - 1
 _NETWORKS_IN_A_VERDICT = 64  # A test can skip only 255 instructions.
 
 
-class Instruction(NamedTuple):
+class FilterInstruction(NamedTuple):
     opcode: int
     constant: int = 0
     if_true: int = 0
     if_false: int = 0
 
 
-_KEEP, _CUT = Instruction(RETURN, _ALL_BYTES), Instruction(RETURN, _UDP_HEADER_BYTES)
-_WELCOME = Instruction(_JUMP)
+_KEEP, _CUT = FilterInstruction(RETURN, _ALL_BYTES), FilterInstruction(RETURN, _UDP_HEADER_BYTES)
+_WELCOME = FilterInstruction(_JUMP)
 """Stands for a jump past all checks, until their length is known."""
-SET_SOURCE_ASIDE = Instruction(LOAD_WORD, _SOURCE_OFFSET_BYTES), Instruction(_SET_ASIDE)
+SET_SOURCE_ASIDE = FilterInstruction(LOAD_WORD, _SOURCE_OFFSET_BYTES), FilterInstruction(_SET_ASIDE)
 
 
-def assemble(program: Sequence[Instruction]) -> bytes:
+def assemble(program: Sequence[FilterInstruction]) -> bytes:
     return b"".join(_INSTRUCTION.pack(i.opcode, i.if_true, i.if_false, i.constant) for i in program)
 
 
@@ -71,12 +71,12 @@ def filter_senders(sock: socket.socket, rules: Sequence[SenderRule], default_sen
     """Makes an IPv4 socket follow these rules."""
     program = [
         # A read past the end would drop the datagram. A datagram that short can name no VNI.
-        Instruction(_LOAD_LENGTH),
-        Instruction(_JUMP_IF_AT_LEAST, _UDP_HEADER_BYTES + _VXLAN_HEADER_BYTES, if_true=1),
+        FilterInstruction(_LOAD_LENGTH),
+        FilterInstruction(_JUMP_IF_AT_LEAST, _UDP_HEADER_BYTES + _VXLAN_HEADER_BYTES, if_true=1),
         _KEEP,
         *SET_SOURCE_ASIDE,
-        Instruction(LOAD_WORD, _VNI_OFFSET_BYTES),
-        Instruction(SHIFT_RIGHT, 8),
+        FilterInstruction(LOAD_WORD, _VNI_OFFSET_BYTES),
+        FilterInstruction(SHIFT_RIGHT, 8),
         *check_sender(rules, default_senders, _CUT),
         _KEEP,
     ]
@@ -84,8 +84,8 @@ def filter_senders(sock: socket.socket, rules: Sequence[SenderRule], default_sen
 
 
 def check_sender(
-    rules: Sequence[SenderRule], default_senders: DefaultSenders, refusal: Instruction
-) -> list[Instruction]:
+    rules: Sequence[SenderRule], default_senders: DefaultSenders, refusal: FilterInstruction
+) -> list[FilterInstruction]:
     """Returns steps that end in `refusal` for a forbidden sender, and else go on to what follows.
 
     They need the source address set aside and the VNI loaded, and they overwrite the VNI.
@@ -95,36 +95,36 @@ def check_sender(
         verdict = _verdict(rule.networks, refusal)
         program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
     for first in range(0, len(by_default), _NETWORKS_IN_A_VERDICT):
-        program += _verdict(by_default[first : first + _NETWORKS_IN_A_VERDICT], Instruction(_JUMP, 1))
+        program += _verdict(by_default[first : first + _NETWORKS_IN_A_VERDICT], FilterInstruction(_JUMP, 1))
     program.append(refusal)
     return [
-        Instruction(_JUMP, len(program) - number) if each is _WELCOME else each
+        FilterInstruction(_JUMP, len(program) - number) if each is _WELCOME else each
         for number, each in enumerate(program, 1)
     ]
 
 
-def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[Instruction]:
+def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[FilterInstruction]:
     """Goes on to what follows if the VNI is in one of the ranges, and else skips `skipped` instructions."""
-    tests: list[Instruction] = []
+    tests: list[FilterInstruction] = []
     for first, last in reversed(vni_ranges):
         to_next_range = 0 if tests else skipped
         tests = [
-            Instruction(_JUMP_IF_AT_LEAST, first, if_false=1 + to_next_range),
-            Instruction(_JUMP_IF_ABOVE, last, if_true=to_next_range, if_false=len(tests)),
+            FilterInstruction(_JUMP_IF_AT_LEAST, first, if_false=1 + to_next_range),
+            FilterInstruction(_JUMP_IF_ABOVE, last, if_true=to_next_range, if_false=len(tests)),
             *tests,
         ]
     return tests
 
 
-def _verdict(networks: Sequence[str], otherwise: Instruction) -> list[Instruction]:
+def _verdict(networks: Sequence[str], otherwise: FilterInstruction) -> list[FilterInstruction]:
     """Welcomes the source address, which was set aside, if it is in one of the networks."""
     program = [otherwise, _WELCOME]
     for network in map(ipaddress.ip_network, networks):
         if network.version == 4:
             program = [
-                Instruction(_TAKE_BACK),
-                Instruction(_AND, int(network.netmask)),
-                Instruction(JUMP_IF_EQUAL, int(network.network_address), if_true=len(program) - 1),
+                FilterInstruction(_TAKE_BACK),
+                FilterInstruction(_AND, int(network.netmask)),
+                FilterInstruction(JUMP_IF_EQUAL, int(network.network_address), if_true=len(program) - 1),
                 *program,
             ]
     return program

@@ -26,7 +26,7 @@ from tasuki.emulator.traffic.packets import (
 )
 from tasuki.emulator.traffic.sender import now_us
 from tasuki.emulator.traffic.tally import LATENCY_BUCKETS_PER_DOUBLING
-from tasuki.emulator.traffic.tenants import MARK_BYTES, PADDING, Tenant, Vectors
+from tasuki.emulator.traffic.tenants import MARK_BYTES, PADDING, TrafficTenant, Vectors
 from tasuki.forwarding.packets import VXLAN_HEADER_BYTES, split_records, vxlan_header
 
 NOBODY = ""
@@ -36,9 +36,9 @@ _MOST_EXAMPLES = 5
 
 
 class Checker:
-    """`faults` is by deployment and by the name of `Tally`'s field."""
+    """`faults` is by deployment and by the name of `TrafficTally`'s field."""
 
-    def __init__(self, tenants: Sequence[Tenant], flows: Sequence[Flow]) -> None:
+    def __init__(self, tenants: Sequence[TrafficTenant], flows: Sequence[Flow]) -> None:
         self.latency = np.zeros(32 * LATENCY_BUCKETS_PER_DOUBLING + 1, np.int64)
         self.stopwatch: Rows = np.zeros(1, STOPWATCH)
         self.faults: Counter[tuple[str, str]] = Counter()
@@ -140,6 +140,6 @@ def _dropped_samples(vectors: Vectors) -> Rows:
     return np.array([sample.out is None for sample in vectors.samples], bool)
 
 
-def _widest_pattern(tenants: Sequence[Tenant]) -> int:
+def _widest_pattern(tenants: Sequence[TrafficTenant]) -> int:
     outputs = (sample.out for tenant in tenants for sample in tenant.vectors.samples if sample.out)
     return VXLAN_HEADER_BYTES + max(map(len, outputs), default=0)

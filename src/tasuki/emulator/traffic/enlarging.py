@@ -21,9 +21,9 @@ from tasuki import p4
 from tasuki.emulator.engine import Runner, Segment
 from tasuki.emulator.traffic.tenants import (
     MARK_BYTES,
-    Sample,
+    FlowSample,
+    TrafficVersion,
     Vectors,
-    Version,
     dump_vectors,
     ignores_padding,
     read_versions,
@@ -52,9 +52,9 @@ def enlarge_workload(folder: Path, *, flows: int = 0, fill_rows: int = 0, cores:
         list(pool.map(enlarge, by_tenant.values()))
 
 
-def _enlarge_tenant(versions: Sequence[Version], *, flows: int, fill_rows: int) -> None:
+def _enlarge_tenant(versions: Sequence[TrafficVersion], *, flows: int, fill_rows: int) -> None:
     """The flows are drawn for the first version, and every version is recorded on the same ones."""
-    samples: Sequence[Sample] = ()
+    samples: Sequence[FlowSample] = ()
     for version in versions:
         program, entries = version.load()
         if fill_rows:
@@ -71,7 +71,7 @@ def _enlarge_tenant(versions: Sequence[Version], *, flows: int, fill_rows: int) 
         version.vectors_path.write_bytes(dump_vectors(Vectors(recorded, own.counter_at, shared, paddable)))
 
 
-def _draw_flows(runner: Runner, own: Vectors, wanted: int, random: Random) -> list[Sample]:
+def _draw_flows(runner: Runner, own: Vectors, wanted: int, random: Random) -> list[FlowSample]:
     """Returns the workload's own flows, and then new ones that the program delivers.
 
     Flows that get a register cell to themselves are preferred, because only their counts can be checked.
@@ -79,7 +79,7 @@ def _draw_flows(runner: Runner, own: Vectors, wanted: int, random: Random) -> li
     samples = [_run(runner, sample.port, sample.frame) for sample in own.samples]
     delivered = [sample for sample in samples if sample.out]
     seen = {sample.frame for sample in samples}
-    sharing: list[Sample] = []
+    sharing: list[FlowSample] = []
     for model in itertools.islice(itertools.cycle(delivered), wanted * _DRAWS_PER_FLOW):
         if len(samples) >= wanted:
             break
@@ -90,17 +90,17 @@ def _draw_flows(runner: Runner, own: Vectors, wanted: int, random: Random) -> li
     return samples + sharing[: max(0, wanted - len(samples))]
 
 
-def _run(runner: Runner, port: int, frame: bytes) -> Sample:
+def _run(runner: Runner, port: int, frame: bytes) -> FlowSample:
     result = runner.process(port, frame, now_us=0)
-    return Sample(port, frame, result.port, None if result.port is None else result.frame)
+    return FlowSample(port, frame, result.port, None if result.port is None else result.frame)
 
 
-def _has_own_cell(sample: Sample, counter_at: int | None) -> bool:
+def _has_own_cell(sample: FlowSample, counter_at: int | None) -> bool:
     """Says whether no flow before this one has counted in its cell, so far as its output shows."""
     return counter_at is None or sample.out is None or sample.out.startswith(_COUNT_OF_ONE, counter_at)
 
 
-def _replace_entries(version: Version, entries: bytes) -> None:
+def _replace_entries(version: TrafficVersion, entries: bytes) -> None:
     path = version.path.parent.parent / "programs" / f"{version.path.stem}.filled.json"
     path.parent.mkdir(exist_ok=True)
     path.write_bytes(entries)

@@ -4,7 +4,7 @@ import random
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from tasuki.emulator.traffic.tenants import MARK_BYTES, Sample, Tenant
+from tasuki.emulator.traffic.tenants import MARK_BYTES, FlowSample, TrafficTenant
 from tasuki.fabric import Demand, Port
 
 SIZES = 3
@@ -29,7 +29,7 @@ class Flow:
     size_shares: tuple[float, ...]
 
 
-def make_flows(tenants: Sequence[Tenant]) -> list[Flow]:
+def make_flows(tenants: Sequence[TrafficTenant]) -> list[Flow]:
     """Returns all tenants' flows, in the order of their numbers."""
     flows: list[Flow] = []
     for tenant in sorted(tenants, key=lambda tenant: tenant.name):
@@ -37,7 +37,7 @@ def make_flows(tenants: Sequence[Tenant]) -> list[Flow]:
     return flows
 
 
-def _flows_of(tenant: Tenant, first_number: int) -> Iterator[Flow]:
+def _flows_of(tenant: TrafficTenant, first_number: int) -> Iterator[Flow]:
     samples, ports = tenant.vectors.samples, {port.port: port for port in tenant.service.ports}
     pps: dict[int, float] = {}
     mean_bytes: dict[int, int] = {}
@@ -53,7 +53,7 @@ def _flows_of(tenant: Tenant, first_number: int) -> Iterator[Flow]:
         )
 
 
-def _shares(tenant: Tenant, demand: Demand) -> dict[int, float]:
+def _shares(tenant: TrafficTenant, demand: Demand) -> dict[int, float]:
     """Shares a demand among its samples by Zipf's law. Samples that the program drops rank last."""
     entering = {
         index: sample
@@ -67,7 +67,7 @@ def _shares(tenant: Tenant, demand: Demand) -> dict[int, float]:
     return {index: 1 / rank / total for rank, index in enumerate(ranked, 1)}
 
 
-def _keeps_mark(sample: Sample) -> bool:
+def _keeps_mark(sample: FlowSample) -> bool:
     mark = sample.frame[-MARK_BYTES:]
     return len(mark) == MARK_BYTES and (sample.out is None or sample.out.endswith(mark))
 

@@ -13,9 +13,9 @@ from typing import Any, Self
 
 from tasuki.addresses import host_and_port
 from tasuki.emulator.traffic.flows import make_flows
-from tasuki.emulator.traffic.tally import Report
-from tasuki.emulator.traffic.tenants import Tenant, Vectors, Version
-from tasuki.emulator.traffic.worker import Share, Worker, work
+from tasuki.emulator.traffic.tally import TrafficReport
+from tasuki.emulator.traffic.tenants import TrafficTenant, TrafficVersion, Vectors
+from tasuki.emulator.traffic.worker import TrafficWorker, WorkerShare, work
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Port
 
@@ -37,7 +37,7 @@ class Traffic:
 
     def __init__(
         self,
-        tenants: Sequence[Tenant],
+        tenants: Sequence[TrafficTenant],
         vxlan: Mapping[str, str],
         *,
         hosts: Collection[str] | None = None,
@@ -51,7 +51,7 @@ class Traffic:
             ports = {port.vni: tenant for tenant, port in load.ports if port.endpoint in driven}
             sinks = {host_and_port(at) for tenant in load.checked for at in _sinks_of(tenant)}
             names = checked | {tenant.name for tenant in ports.values()}
-            share = Share(
+            share = WorkerShare(
                 tenants=tuple(tenant for tenant in tenants if tenant.name in names),
                 vnis=frozenset(ports),
                 sent=tuple(flow for flow in flows if flow.port.vni in ports),
@@ -108,13 +108,13 @@ class Traffic:
 
     def read_stopwatch(self) -> float:
         """Returns the longest delay so far of any packet that the stopwatch covers, in seconds."""
-        return float(max(self._ask(Worker.read_stopwatch)) / 1e6)
+        return float(max(self._ask(TrafficWorker.read_stopwatch)) / 1e6)
 
-    def report(self) -> Report:
+    def report(self) -> TrafficReport:
         """Totals so far. Packets on their way count as sent, and not yet as anything else."""
-        return sum(self._ask(Worker.report), Report())
+        return sum(self._ask(TrafficWorker.report), TrafficReport())
 
-    def finish(self) -> Report:
+    def finish(self) -> TrafficReport:
         """Stops sending, and waits until nothing more comes back."""
         self.set_scale(0)
         report = self.report()
@@ -124,7 +124,7 @@ class Traffic:
             if report.total == earlier.total:
                 return report
 
-    def _ask(self, command: Callable[[Worker], object], tenant: str | None = None) -> list[Any]:
+    def _ask(self, command: Callable[[TrafficWorker], object], tenant: str | None = None) -> list[Any]:
         pipes = [
             pipe
             for share, (_, pipe) in zip(self._shares, self._workers, strict=True)
@@ -144,8 +144,8 @@ def processes_for(pps: float) -> int:
 
 
 def with_sinks(
-    versions: Sequence[Version], vxlan: Mapping[str, str], take_port: Callable[[], int]
-) -> list[Version]:
+    versions: Sequence[TrafficVersion], vxlan: Mapping[str, str], take_port: Callable[[], int]
+) -> list[TrafficVersion]:
     """Has each port deliver to its own endpoint's machine, at a UDP port taken for it.
 
     A socket for each port, and not for each deployment, gives a large tenant room for the burst after a flip.
@@ -161,7 +161,7 @@ def with_sinks(
     ]
 
 
-def _sinks_of(tenant: Tenant) -> set[str]:
+def _sinks_of(tenant: TrafficTenant) -> set[str]:
     for port in tenant.service.ports:
         if port.deliver_to is None:
             raise InputError(
@@ -174,8 +174,8 @@ def _sinks_of(tenant: Tenant) -> set[str]:
 class _Load:
     """Work for one process: tenants to check, and ports to send from. Sending a packet costs 1."""
 
-    checked: list[Tenant] = field(default_factory=list)
-    ports: list[tuple[Tenant, Port]] = field(default_factory=list)
+    checked: list[TrafficTenant] = field(default_factory=list)
+    ports: list[tuple[TrafficTenant, Port]] = field(default_factory=list)
 
     @property
     def cost(self) -> float:
@@ -183,7 +183,7 @@ class _Load:
         return _COST_OF_CHECKING * checked_pps + sum(tenant.pps_from(port) for tenant, port in self.ports)
 
 
-def _divide(tenants: Sequence[Tenant], processes: int) -> list[_Load]:
+def _divide(tenants: Sequence[TrafficTenant], processes: int) -> list[_Load]:
     """Shares the work out evenly. A tenant that is too large for one process is sent from several."""
     wholes = [
         _Load(unit, [(tenant, port) for tenant in unit for port in tenant.service.ports])
@@ -203,9 +203,9 @@ def _divide(tenants: Sequence[Tenant], processes: int) -> list[_Load]:
     return [load for load in loads if load.checked or load.ports]
 
 
-def _sharing_sinks(tenants: Sequence[Tenant]) -> list[list[Tenant]]:
+def _sharing_sinks(tenants: Sequence[TrafficTenant]) -> list[list[TrafficTenant]]:
     """Groups the tenants that deliver to one address. One socket gets them all."""
-    units: list[list[Tenant]] = []
+    units: list[list[TrafficTenant]] = []
     for tenant in tenants:
         joined = [unit for unit in units if any(_sinks_of(tenant) & _sinks_of(other) for other in unit)]
         units = [unit for unit in units if unit not in joined]

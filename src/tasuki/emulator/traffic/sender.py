@@ -88,7 +88,10 @@ class Sender:
             self.failed += port.send(min(elapsed_s, _MOST_BACKLOG_S), scale)
 
     def counts(self, tenant: str, droppable: Rows) -> Counter[str]:
-        """Returns a tenant's part of a `Tally`. `droppable` says of each sample whether it may be dropped."""
+        """Returns a tenant's part of a `TrafficTally`.
+
+        `droppable` says of each sample whether it may be dropped.
+        """
         counts: Counter[str] = Counter()
         for port in self.ports:
             if port.tenant == tenant:

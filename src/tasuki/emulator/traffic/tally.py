@@ -9,7 +9,7 @@ _PROGRAMS_VERDICTS = ("program", "no_such_port", "too_many_passes")
 
 
 @dataclass(frozen=True, slots=True)
-class Tally:
+class TrafficTally:
     """One deployment's packets.
 
     `offered` is what its demand asked for, and `sent` what the generator achieved. Of the sent packets,
@@ -29,8 +29,8 @@ class Tally:
     mangled: int = 0
     miscounted: int = 0
 
-    def __add__(self, other: "Tally") -> "Tally":
-        return Tally(*(a + b for a, b in zip(astuple(self), astuple(other), strict=True)))
+    def __add__(self, other: "TrafficTally") -> "TrafficTally":
+        return TrafficTally(*(a + b for a, b in zip(astuple(self), astuple(other), strict=True)))
 
     @property
     def wrong(self) -> int:
@@ -51,7 +51,7 @@ class Tally:
 
 
 @dataclass(frozen=True, slots=True)
-class Report:
+class TrafficReport:
     """`seconds` is how long packets were sent. `overflowed` counts the generator's own failures to keep up.
 
     `latency` counts packets by the logarithm of their delay, which under load includes a quarter of a tick
@@ -60,24 +60,27 @@ class Report:
     """
 
     seconds: float = 0
-    tallies: Mapping[str, Tally] = field(default_factory=dict)
+    tallies: Mapping[str, TrafficTally] = field(default_factory=dict)
     overflowed: int = 0
     latency: Mapping[int, int] = field(default_factory=dict)
     examples: tuple[str, ...] = ()
 
-    def __add__(self, other: "Report") -> "Report":
+    def __add__(self, other: "TrafficReport") -> "TrafficReport":
         names = sorted({*self.tallies, *other.tallies})
-        return Report(
+        return TrafficReport(
             max(self.seconds, other.seconds),
-            {name: self.tallies.get(name, Tally()) + other.tallies.get(name, Tally()) for name in names},
+            {
+                name: self.tallies.get(name, TrafficTally()) + other.tallies.get(name, TrafficTally())
+                for name in names
+            },
             self.overflowed + other.overflowed,
             dict(Counter(self.latency) + Counter(other.latency)),
             self.examples + other.examples,
         )
 
     @property
-    def total(self) -> Tally:
-        return sum(self.tallies.values(), Tally())
+    def total(self) -> TrafficTally:
+        return sum(self.tallies.values(), TrafficTally())
 
     @property
     def offered_pps(self) -> float:
@@ -95,10 +98,10 @@ class Report:
                 return float(2 ** ((bucket + 1) / LATENCY_BUCKETS_PER_DOUBLING) / 1000)
         return 0
 
-    def progress_since(self, earlier: "Report") -> str:
+    def progress_since(self, earlier: "TrafficReport") -> str:
         """One line of rates since an earlier report of the same run."""
         now, then, elapsed_s = self.total, earlier.total, (self.seconds - earlier.seconds) or 1
-        latency = Report(latency=Counter(self.latency) - Counter(earlier.latency))
+        latency = TrafficReport(latency=Counter(self.latency) - Counter(earlier.latency))
         return (
             f"{self.seconds:5.0f} s  offered {(now.offered - then.offered) / elapsed_s:>9,.0f} pps"
             f"  sent {(now.sent - then.sent) / elapsed_s:>9,.0f}"

@@ -22,7 +22,7 @@ _PROBE_PADDING_BYTES = 777
 
 
 @dataclass(frozen=True, slots=True)
-class Sample:
+class FlowSample:
     """One flow's packet, and what the unsplit program makes of it. `out` is None where it is dropped."""
 
     port: int
@@ -39,14 +39,14 @@ class Vectors:
     is None unless it was determined when the vectors were recorded.
     """
 
-    samples: tuple[Sample, ...]
+    samples: tuple[FlowSample, ...]
     counter_at: int | None = None
     counter_is_shared: bool = False
     paddable: bool | None = None
 
 
 @dataclass(frozen=True, slots=True)
-class Tenant:
+class TrafficTenant:
     """`vectors` are those of version 1. Frames are padded to other sizes only if it is `paddable`."""
 
     name: str
@@ -62,7 +62,7 @@ def padded(frame: bytes, padding_bytes: int) -> bytes:
     return frame[:-MARK_BYTES] + PADDING[:padding_bytes] + frame[-MARK_BYTES:]
 
 
-class _Packet(msgspec.Struct):
+class _VectorPacket(msgspec.Struct):
     port: int
     frame: str = msgspec.field(name="in")
     out_port: int | None = None
@@ -70,24 +70,24 @@ class _Packet(msgspec.Struct):
 
 
 class _VectorsFile(msgspec.Struct):
-    packets: list[_Packet]
+    packets: list[_VectorPacket]
     counter_at: int | None = None
     counter_is_shared: bool = False
     paddable: bool | None = None
 
 
-class _Row(msgspec.Struct):
+class _DefaultRow(msgspec.Struct):
     table: str
     default_action: bool = False
 
 
 class _EntriesFile(msgspec.Struct):
-    table_entries: list[_Row] = []
+    table_entries: list[_DefaultRow] = []
 
 
 def dump_vectors(vectors: Vectors) -> bytes:
     packets = [
-        _Packet(one.port, one.frame.hex(), one.out_port, None if one.out is None else one.out.hex())
+        _VectorPacket(one.port, one.frame.hex(), one.out_port, None if one.out is None else one.out.hex())
         for one in vectors.samples
     ]
     return msgspec.json.encode(
@@ -96,14 +96,14 @@ def dump_vectors(vectors: Vectors) -> bytes:
 
 
 @dataclass(frozen=True, slots=True)
-class Version:
+class TrafficVersion:
     """One file of a workload's `deployments` or `edits`."""
 
     name: str
     path: Path
     service: Service
 
-    def delivered_to(self, addresses: Mapping[int, str]) -> "Version":
+    def delivered_to(self, addresses: Mapping[int, str]) -> "TrafficVersion":
         """With another `deliver_to` for these ports."""
         ports = (
             replace(port, deliver_to=addresses.get(port.port, port.deliver_to)) for port in self.service.ports
@@ -135,7 +135,7 @@ class Version:
         try:
             read = msgspec.json.decode(as_utf8(path.read_bytes()), type=_VectorsFile)
             samples = tuple(
-                Sample(
+                FlowSample(
                     p.port,
                     bytes.fromhex(p.frame),
                     p.out_port,
@@ -147,14 +147,14 @@ class Version:
             raise InputError(f"{path} is not a vectors file: {error}.") from error
         return Vectors(samples, read.counter_at, read.counter_is_shared, read.paddable)
 
-    def tenant(self) -> Tenant:
+    def tenant(self) -> TrafficTenant:
         """Runs the unsplit program once, to learn whether a frame's length matters to it."""
         vectors = self.vectors()
         if (paddable := vectors.paddable) is None:
             program, entries = self.load()
             segment = Segment(program)
             paddable = ignores_padding(segment, segment.load_bank(entries), vectors)
-        return Tenant(self.name, self.service, vectors, paddable)
+        return TrafficTenant(self.name, self.service, vectors, paddable)
 
     def _parts(self) -> dict[str, bytes]:
         document = parse_document(self.path.read_bytes(), str(self.path))
@@ -162,12 +162,12 @@ class Version:
         return {key: bytes(inlined[key]) for key in ("program", "entries") if document.get(key)}
 
 
-def read_versions(folder: Path, fabric: Fabric) -> list[Version]:
+def read_versions(folder: Path, fabric: Fabric) -> list[TrafficVersion]:
     """A workload's `deployments` or `edits`, in the order in which they are to be submitted."""
     versions = []
     for path in sorted(folder.glob("*.json")):
         document = parse_document(path.read_bytes(), str(path))
-        versions.append(Version(name_of(document, path), path, load_service(document, fabric)))
+        versions.append(TrafficVersion(name_of(document, path), path, load_service(document, fabric)))
     return versions
 
 

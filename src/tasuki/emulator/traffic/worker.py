@@ -13,8 +13,8 @@ from tasuki.emulator.engine import listening_socket, overflow_count, receive_dat
 from tasuki.emulator.traffic.checker import Checker
 from tasuki.emulator.traffic.flows import Flow
 from tasuki.emulator.traffic.sender import Sender
-from tasuki.emulator.traffic.tally import Report, Tally
-from tasuki.emulator.traffic.tenants import Tenant, Vectors
+from tasuki.emulator.traffic.tally import TrafficReport, TrafficTally
+from tasuki.emulator.traffic.tenants import TrafficTenant, Vectors
 
 TICK_S = 0.01
 # Checking goes first, since what overflows a socket cannot be counted. A late tick only sends more.
@@ -26,10 +26,10 @@ _MOST_PROMPT_PPS = 30_000
 
 
 @dataclass(frozen=True, slots=True)
-class Share:
+class WorkerShare:
     """A process sends from the ports in `vnis` to the endpoints in `vxlan`, and listens at `sinks`."""
 
-    tenants: tuple[Tenant, ...]
+    tenants: tuple[TrafficTenant, ...]
     vnis: frozenset[int]
     sent: tuple[Flow, ...]
     checked: tuple[Flow, ...]
@@ -37,8 +37,8 @@ class Share:
     sinks: tuple[tuple[str, int], ...]
 
 
-class Worker:
-    def __init__(self, share: Share) -> None:
+class TrafficWorker:
+    def __init__(self, share: WorkerShare) -> None:
         self._sender = Sender(share.sent, share.vxlan)
         self._checker = Checker(share.tenants, share.checked)
         self._share = share
@@ -79,7 +79,7 @@ class Worker:
                     if number in self._sinks:
                         self._checker.check(receive_datagrams(self._sinks[number], _DATAGRAMS_PER_CHECK)[0])
                     else:
-                        command: Callable[[Worker], object] = parent.recv()
+                        command: Callable[[TrafficWorker], object] = parent.recv()
                         parent.send(command(self))
                 if time.monotonic() > self._ticked_at + _LATEST_TICK_S:
                     break
@@ -94,7 +94,7 @@ class Worker:
             time.sleep(min(left_s, TICK_S / 4))
         return ready
 
-    def report(self) -> Report:
+    def report(self) -> TrafficReport:
         sender, checker = self._sender, self._checker
         counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         for tenant in self._share.tenants:
@@ -105,9 +105,9 @@ class Worker:
             counts[tenant.name]["miscounted"] = checker.slips(tenant.name)
         for (name, kind), count in checker.faults.items():
             counts[name][kind] += count
-        return Report(
+        return TrafficReport(
             self._seconds,
-            {name: Tally(**counted) for name, counted in counts.items()},
+            {name: TrafficTally(**counted) for name, counted in counts.items()},
             sender.failed + sum(map(overflow_count, self._sinks.values())),
             {bucket: count for bucket, count in enumerate(checker.latency.tolist()) if count},
             tuple(checker.examples),
@@ -122,12 +122,12 @@ class Worker:
             self._sender.send(elapsed_s, self._scale)
 
 
-def work(share: Share, parent: Connection) -> None:
+def work(share: WorkerShare, parent: Connection) -> None:
     """Answers first with None once it listens, or with the error that stopped it."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     priorities.become_host()
     try:
-        worker = Worker(share)
+        worker = TrafficWorker(share)
     except OSError as error:
         parent.send(error)
         return

@@ -6,12 +6,12 @@ from dataclasses import replace
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import file_rows, has_ranks, kept_order, written_rows
 from tasuki.entries.contents import MOST_BYTES, Contents
-from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving, SetAside
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import Space
 from tasuki.entries.merging import shortcuts
 from tasuki.entries.merging.discards import count_again
-from tasuki.entries.merging.job import Job
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
@@ -22,7 +22,7 @@ from tasuki.entries.rows import Items, Steps, rows_in, spaces_of
 from tasuki.entries.schema import Schema
 
 
-def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
+def merge(latest: Catalog, contents: Contents, edit: EntriesEdit) -> Steps[Merged]:
     """Merge an edit into the `contents` of the latest version, which do not change."""
     if edit.serving:
         edit = yield from without_written_arguments(edit, latest.schema, contents, edit.serving)
@@ -32,7 +32,7 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
         edit = replace(edit, saved=saved, undone=(yield from undone_parts(edit, latest.schema)))
     base: dict[Space, Items] = {}
     merged = Merged(Catalog(edit.given.schema, base), SetAside(latest.schema, {}), edit.given)
-    job, stranded = Job(latest, contents, edit, merged, base), None
+    job, stranded = MergeTask(latest, contents, edit, merged, base), None
     if edit.serving and edit.mode is not Mode.REPLACE:
         undone = [*edit.undone, (yield from stranded_in(edit.serving, job.origin))]
         job.completing = Undoing(undone, merged, edit.ranked_by)
@@ -91,7 +91,7 @@ def ranks_in(version: Serving, kept: Mapping[Space, Catalog]) -> Steps[SetAside]
 
 
 def _rows_of_held_versions(
-    edit: Edit, serving: Schema, contents: Contents
+    edit: EntriesEdit, serving: Schema, contents: Contents
 ) -> Steps[tuple[list[SetAside], list[SetAside]]]:
     """Return the written rows of the versions that an undo passes over, and the rows that it sets aside."""
     written, last = list[SetAside](), list[SetAside]()
@@ -103,7 +103,7 @@ def _rows_of_held_versions(
     return [*written, *(part for part in earlier if not part.is_unwritten)], [*last, *earlier]
 
 
-def _merge_space(job: Job, space: Space, from_serving: FromServing) -> Steps[None]:
+def _merge_space(job: MergeTask, space: Space, from_serving: FromServing) -> Steps[None]:
     by_rows = SpaceMerge(job, space, from_serving)
     yield from by_rows.find_hidden_writes()
     job.note_what_is_inherited(space)
@@ -114,7 +114,7 @@ def _merge_space(job: Job, space: Space, from_serving: FromServing) -> Steps[Non
         yield from by_rows.run(may_keep_its_log=stays)
 
 
-def _require_room(job: Job) -> None:
+def _require_room(job: MergeTask) -> None:
     rewritten, result = job.merged.rewritten, job.merged.result
     if any(rewritten.get(space) for space in job.schema.call_bytes):
         wanted = result.groups_bytes(job.schema)

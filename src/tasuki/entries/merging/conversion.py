@@ -13,7 +13,7 @@ from tasuki.entries.documents import describe
 from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
-from tasuki.entries.merging.job import Job
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.rows import Row, Rows, are_alike, item_spaces
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import Rejection
@@ -22,13 +22,13 @@ from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
 @dataclass(frozen=True, slots=True)
-class Conversion:
+class RowConversion:
     """The last file's rows are `before`, under the origin's keys, and the new file's are `file`.
 
     The program's `const_rows` win over any write.
     """
 
-    job: Job
+    job: MergeTask
     space: Space
     before: Rows
     file: Rows
@@ -95,7 +95,7 @@ class Conversion:
         return not are_alike(row, self.file.get(new_key))
 
 
-def has_again(job: Job, space: Space, key: bytes, rows: Container[bytes]) -> bool:
+def has_again(job: MergeTask, space: Space, key: bytes, rows: Container[bytes]) -> bool:
     """Say whether the new version has a row whose deletion could not follow.
 
     Its keys may have other masks, or other names.

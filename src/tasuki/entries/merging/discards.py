@@ -8,13 +8,13 @@ from collections.abc import Container
 from tasuki.entries.edits import Mode
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
-from tasuki.entries.merging.conversion import Conversion, has_again
-from tasuki.entries.merging.job import Job
+from tasuki.entries.merging.conversion import RowConversion, has_again
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, rows_in
 from tasuki.p4.key_conversion import CannotFollowError
 
 
-def count_again(direct: Job, main: Job, space: Space) -> Steps[None]:
+def count_again(direct: MergeTask, main: MergeTask, space: Space) -> Steps[None]:
     """Add to the count of the finished `main` job. The `direct` one starts from the version that serves."""
     writes, before = yield from direct.writes_and_file(space)
     if not writes:
@@ -25,7 +25,7 @@ def count_again(direct: Job, main: Job, space: Space) -> Steps[None]:
         file = rows = yield from main.new_file_rows(space)
         if main.edit.mode is not Mode.REPLACE:
             rows = yield from rows_in(main.merged.result.spaces, main.schema, space)
-    conversion, to_latest = Conversion(direct, space, before, file), Follower(direct.origin, main.origin)
+    conversion, to_latest = RowConversion(direct, space, before, file), Follower(direct.origin, main.origin)
     for key, row in writes.items():
         if main.step.is_full_after(row.body if row else None):
             yield
@@ -40,7 +40,7 @@ def _is_among(keys: Container[bytes], follower: Follower, space: Space, key: byt
         return False
 
 
-def _stays(conversion: Conversion, rows: Rows, key: bytes, row: Row | None) -> bool:
+def _stays(conversion: RowConversion, rows: Rows, key: bytes, row: Row | None) -> bool:
     try:
         new_key, new_row = conversion.row(key, row)
     except CannotFollowError:

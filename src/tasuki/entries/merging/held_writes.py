@@ -24,7 +24,7 @@ def keys_written_while_held(
 
     The latest mention of a row decides. If that is its return, only a write can have ended the difference.
     """
-    is_written, step = dict[bytes, bool](), items.Step(ITEMS_IN_A_STEP)
+    is_written, step = dict[bytes, bool](), items.WorkSlice(ITEMS_IN_A_STEP)
     for each in held:
         if returned := each.returned:
             follower = Follower(returned.schema, serving)

@@ -5,9 +5,9 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import Differences, file_rows, written_rows
 from tasuki.entries.contents import Contents
 from tasuki.entries.documents import describe
-from tasuki.entries.edits import Edit, Merged, Mode, Serving
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving
 from tasuki.entries.following import Follower
-from tasuki.entries.items import Kind, Space
+from tasuki.entries.items import ItemKind, Space
 from tasuki.entries.merging.undoing import Undoing
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
@@ -25,11 +25,11 @@ from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 MOST_MISFITS_NAMED = 10
 
 
-class Job:
+class MergeTask:
     """An `edit` of the version with the schema `origin`, which fills in `merged` and its catalog's `base`."""
 
     def __init__(
-        self, latest: Catalog, contents: Contents, edit: Edit, merged: Merged, base: dict[Space, Items]
+        self, latest: Catalog, contents: Contents, edit: EntriesEdit, merged: Merged, base: dict[Space, Items]
     ) -> None:
         self.latest, self.contents, self.edit = latest, contents, edit
         self.merged, self.base = merged, base
@@ -42,12 +42,12 @@ class Job:
         """The writes that come back, and those that only give rows their lost arguments."""
         self.judged: dict[Space, Differences] = {}
         """The writes to each space that was merged row by row, if the origin does not serve."""
-        self.step = items.Step(ITEMS_IN_A_STEP)
+        self.step = items.WorkSlice(ITEMS_IN_A_STEP)
 
-    def straight_from(self, serving: Serving, merged: Merged) -> "Job":
+    def straight_from(self, serving: Serving, merged: Merged) -> "MergeTask":
         """Return the same edit, applied to the version that serves."""
-        edit = Edit(self.edit.mode, self.edit.given, self.edit.file, serving.file)
-        return Job(serving.catalog, serving.contents, edit, merged, self.base)
+        edit = EntriesEdit(self.edit.mode, self.edit.given, self.edit.file, serving.file)
+        return MergeTask(serving.catalog, serving.contents, edit, merged, self.base)
 
     def present_and_file(self, space: Space) -> Steps[tuple[Rows, Rows]]:
         """Return the origin's rows, as they are without the withdrawn ones, and those of its file."""
@@ -88,7 +88,7 @@ class Job:
     def has_const_rows(self, space: Space) -> bool:
         """Say whether the new program has const rows in a table whose other rows can be written."""
         table = self.schema.tables.get(space.name)
-        return space.kind is Kind.ROW and table is not None and bool(table.const_rows)
+        return space.kind is ItemKind.ROW and table is not None and bool(table.const_rows)
 
     def is_const(self, space: Space, key: bytes) -> bool:
         table = self.schema.tables[space.name]

@@ -6,9 +6,9 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from tasuki.entries.edits import Successors
-from tasuki.entries.items import SESSION_SPACES, Change, Space
-from tasuki.entries.merging.conversion import Conversion
-from tasuki.entries.merging.job import Job
+from tasuki.entries.items import SESSION_SPACES, ItemChange, Space
+from tasuki.entries.merging.conversion import RowConversion
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.rows import Items, Row, Rows, Steps, item_spaces, items_for
 from tasuki.p4.key_conversion import CannotFollowError
 
@@ -16,7 +16,9 @@ Followed = Mapping[bytes, tuple[bytes, Row | None]]
 """By its old key, the new key and form of each row that can follow."""
 
 
-def successors_of(conversion: Conversion, present: Rows, followed: Followed, rows: Rows) -> Steps[Successors]:
+def successors_of(
+    conversion: RowConversion, present: Rows, followed: Followed, rows: Rows
+) -> Steps[Successors]:
     """A key that two rows would get goes to a write that stays, a file's row, or an unchanged key."""
     job = conversion.job
     successors: Successors = dict.fromkeys(present)
@@ -35,7 +37,7 @@ def successors_of(conversion: Conversion, present: Rows, followed: Followed, row
     return successors
 
 
-def keep_buckets(job: Job, rows: Rows, present: Rows, successors: Successors) -> Steps[None]:
+def keep_buckets(job: MergeTask, rows: Rows, present: Rows, successors: Successors) -> Steps[None]:
     """A row keeps its buckets' cell, whether its rates come from the file or a write."""
     cells = {new_key: present[key].cell for key, new_key in successors.items()}
     for key, row in rows.items():
@@ -45,7 +47,7 @@ def keep_buckets(job: Job, rows: Rows, present: Rows, successors: Successors) ->
             rows[key] = replace(row, cell=cells.get(key))
 
 
-def cut_off(job: Job, space: Space, rows: Rows) -> Steps[None]:
+def cut_off(job: MergeTask, space: Space, rows: Rows) -> Steps[None]:
     """Start a space from the new version's own file, with the changes that a new log begins with."""
     given, own, merged = job.edit.given.base, item_spaces(job.schema, space), job.merged
     for each, held in (yield from items_for(rows, job.schema, space, given.get(space, {}))).items():
@@ -58,11 +60,11 @@ def cut_off(job: Job, space: Space, rows: Rows) -> Steps[None]:
             merged.rewritten[each] = changes
 
 
-def _changes(job: Job, base: Items, held: Items) -> Steps[list[Change]]:
-    changes = [Change(key, None) for key in base.keys() - held.keys()]
+def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]]:
+    changes = [ItemChange(key, None) for key in base.keys() - held.keys()]
     for key, value in held.items():
         if job.step.is_full_after(value):
             yield
         if base.get(key) != value:
-            changes.append(Change(key, value, key not in base))
+            changes.append(ItemChange(key, value, key not in base))
     return changes

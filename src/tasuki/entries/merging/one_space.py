@@ -20,9 +20,9 @@ from tasuki.entries.edits import Mode, Successors
 from tasuki.entries.filling import Filled, filled_in, note_filled, parameters_of
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
 from tasuki.entries.merging import layout, ranking, shortcuts
-from tasuki.entries.merging.conversion import Conversion, has_again
+from tasuki.entries.merging.conversion import RowConversion, has_again
 from tasuki.entries.merging.held_writes import keys_written_while_held
-from tasuki.entries.merging.job import MOST_MISFITS_NAMED, Job
+from tasuki.entries.merging.job import MOST_MISFITS_NAMED, MergeTask
 from tasuki.entries.merging.layout import Followed
 from tasuki.entries.merging.reviving import is_noted, note_row
 from tasuki.entries.merging.trimming import Trimming
@@ -51,7 +51,7 @@ class FromServing:
 
 
 class SpaceMerge:
-    def __init__(self, job: Job, space: Space, from_serving: FromServing) -> None:
+    def __init__(self, job: MergeTask, space: Space, from_serving: FromServing) -> None:
         self._job, self._space, self._from_serving = job, space, from_serving
         self._edit, self._mode, self._own = job.edit, job.mode_in(space), job.merged.set_aside
         self._originals: dict[bytes, Original] = {}
@@ -137,12 +137,12 @@ class SpaceMerge:
         if self._edit.serving:
             job.judged[space] = writes
         if space not in job.new_spaces:
-            yield from self._set_aside(Conversion(job, space, before, {}), writes, {}, {})
+            yield from self._set_aside(RowConversion(job, space, before, {}), writes, {}, {})
             job.merged.cut_off.update(item_spaces(job.origin, space) if writes else ())
             return
 
         file = yield from job.new_file_rows(space)
-        conversion = Conversion(job, space, before, file, (yield from self._const_rows()))
+        conversion = RowConversion(job, space, before, file, (yield from self._const_rows()))
         rows = yield from self._rows_beneath_the_writes(conversion, present)
         keeps_all = mode is Mode.KEEP and job.origin.is_writable(space)
         followed = yield from self._follow(conversion, writes | present if keeps_all else writes)
@@ -174,7 +174,7 @@ class SpaceMerge:
         given = yield from rows_in(self._edit.given.base, job.schema, space)
         return {key: row for key, row in given.items() if job.is_const(space, key)}
 
-    def _rows_beneath_the_writes(self, conversion: Conversion, present: Rows) -> Steps[Rows]:
+    def _rows_beneath_the_writes(self, conversion: RowConversion, present: Rows) -> Steps[Rows]:
         rows = (yield from self._rows_of_what_is_new()) if self._mode is Mode.KEEP else dict(conversion.file)
         if self._mode in (Mode.MERGE, Mode.UNDO):
             yield from ranking.keep_insertion_orders(conversion, rows, present)
@@ -190,7 +190,7 @@ class SpaceMerge:
         cells = rows.items() if is_a_meter(space) else ()
         return {key: row for key, row in cells if items.numbers_in(key)[-1] >= job.origin.capacity(space)}
 
-    def _follow(self, conversion: Conversion, layer: Mapping[bytes, Row | None]) -> Steps[Followed]:
+    def _follow(self, conversion: RowConversion, layer: Mapping[bytes, Row | None]) -> Steps[Followed]:
         """Convert the rows that go on top. Those that cannot follow are left out, and may be misfits."""
         job, space = self._job, self._space
         followed: dict[bytes, tuple[bytes, Row | None]] = {}
@@ -230,18 +230,18 @@ class SpaceMerge:
             self._own.filled[space] = are_filled
         return followed
 
-    def _must_follow(self, conversion: Conversion, key: bytes) -> bool:
+    def _must_follow(self, conversion: RowConversion, key: bytes) -> bool:
         if not self._job.origin.is_writable(self._space) or self._mode in (Mode.REPLACE, Mode.UNDO):
             return False
         if key in self._from_serving.overruled:
             return False
         return self._mode is Mode.KEEP or not self._gives_way(conversion, key)
 
-    def _gives_way(self, conversion: Conversion, key: bytes) -> bool:
+    def _gives_way(self, conversion: RowConversion, key: bytes) -> bool:
         return key not in self._from_serving.upheld and conversion.file_has_changed(key)
 
     def _note_what_an_undo_gave(
-        self, conversion: Conversion, followed: Followed, present: Rows
+        self, conversion: RowConversion, followed: Followed, present: Rows
     ) -> Steps[None]:
         space, mode = self._space, self._mode
         for key in followed if mode in (Mode.KEEP, Mode.UNDO) else ():
@@ -256,7 +256,7 @@ class SpaceMerge:
             if is_completed or is_noted(self._edit.completed, space, key, present.get(key)):
                 note_row(self._own.completed, space, *followed[key])
 
-    def _put_on_top(self, conversion: Conversion, rows: Rows, followed: Followed) -> Steps[None]:
+    def _put_on_top(self, conversion: RowConversion, rows: Rows, followed: Followed) -> Steps[None]:
         job, mode, added = self._job, self._mode, []
         for key, (new_key, row) in followed.items():
             if job.step.is_full_after(None):
@@ -302,7 +302,7 @@ class SpaceMerge:
         yield from job.undoing.note_returned(space, returned, rows, file)
 
     def _set_aside(
-        self, conversion: Conversion, writes: Differences, followed: Followed, rows: Rows
+        self, conversion: RowConversion, writes: Differences, followed: Followed, rows: Rows
     ) -> Steps[None]:
         """Keep for an undo each write that is discarded or trimmed, or that the new file makes too."""
         job, space, file = self._job, self._space, conversion.file
@@ -347,7 +347,13 @@ class SpaceMerge:
             job.merged.discarded[space.name] += discarded
 
     def _lay_out(
-        self, conversion: Conversion, rows: Rows, present: Rows, followed: Followed, *, may_keep_its_log: bool
+        self,
+        conversion: RowConversion,
+        rows: Rows,
+        present: Rows,
+        followed: Followed,
+        *,
+        may_keep_its_log: bool,
     ) -> Steps[None]:
         job, space = self._job, self._space
         successors, is_rekeyed = Successors(), job.follower.is_rekeyed(space)

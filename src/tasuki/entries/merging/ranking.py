@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from tasuki.entries.comparing import has_ranks, kept_order
 from tasuki.entries.edits import Mode
 from tasuki.entries.items import FIRST_WRITTEN_ORDER
-from tasuki.entries.merging.conversion import Conversion
-from tasuki.entries.merging.job import Job
+from tasuki.entries.merging.conversion import RowConversion
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.rows import Row, Rows, Steps, are_alike
 from tasuki.p4.key_conversion import CannotFollowError
 
 
-def keep_insertion_orders(conversion: Conversion, rows: Rows, present: Rows) -> Steps[None]:
+def keep_insertion_orders(conversion: RowConversion, rows: Rows, present: Rows) -> Steps[None]:
     """An inserted row that both files give alike keeps its order, as in a space that stays as it is."""
     for key, given in conversion.before.items():
         if conversion.job.step.is_full_after(None):
@@ -26,7 +26,7 @@ def keep_insertion_orders(conversion: Conversion, rows: Rows, present: Rows) -> 
             rows[new_key] = replace(rows[new_key], order=row.order)
 
 
-def rank(conversion: Conversion, rows: Rows, present: Rows) -> Steps[None]:
+def rank(conversion: RowConversion, rows: Rows, present: Rows) -> Steps[None]:
     """Put the new rows in order. If that may not be their file's, note that the order before them was."""
     job, space = conversion.job, conversion.space
     if job.edit.mode is not Mode.KEEP:
@@ -37,7 +37,7 @@ def rank(conversion: Conversion, rows: Rows, present: Rows) -> Steps[None]:
         job.merged.set_aside.ranks.setdefault(space, [])
 
 
-def _ranks(conversion: Conversion, rows: Rows, present: Rows) -> Steps[Rows]:
+def _ranks(conversion: RowConversion, rows: Rows, present: Rows) -> Steps[Rows]:
     """Return the rows that define the order: the present rows, unless the file reorders or adds rows."""
     job, space, file = conversion.job, conversion.space, conversion.file
     if job.edit.mode is Mode.UNDO:
@@ -57,7 +57,7 @@ def _ranks(conversion: Conversion, rows: Rows, present: Rows) -> Steps[Rows]:
     return now if adds_none and list(earlier) == list(file) else file
 
 
-def _put_in_order(job: Job, rows: Rows, ranks: Rows) -> Steps[None]:
+def _put_in_order(job: MergeTask, rows: Rows, ranks: Rows) -> Steps[None]:
     strays = []
     for key, row in rows.items():
         if job.step.is_full_after(None):

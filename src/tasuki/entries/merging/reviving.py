@@ -21,7 +21,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from tasuki.entries import items
 from tasuki.entries.comparing import Differences, file_rows, written_rows
 from tasuki.entries.contents import Contents
-from tasuki.entries.edits import Edit, Noted, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Noted, Serving, SetAside
 from tasuki.entries.filling import forget_filled
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
@@ -41,7 +41,10 @@ def still_revived(noted: Noted, held: Serving, serving: Serving) -> Steps[dict[S
     A write that leaves a row as it is shows in the version that serves, which gets every write.
     """
     schema, revived = serving.catalog.schema, dict[Space, Differences]()
-    follower, step = Follower(held.catalog.schema, schema, drops_arguments=True), items.Step(ITEMS_IN_A_STEP)
+    follower, step = (
+        Follower(held.catalog.schema, schema, drops_arguments=True),
+        items.WorkSlice(ITEMS_IN_A_STEP),
+    )
     for space, fingerprints in noted.items():
         present, writes = (
             (yield from rows_in(held.contents.spaces, held.catalog.schema, space)),
@@ -95,7 +98,7 @@ def _keys_as_in(
     backup: SetAside, space: Space, schema: Schema, rows: Mapping[bytes, Row | None]
 ) -> Steps[dict[bytes, bytes]]:
     """Find where `rows` are as a backup wrote them. Map each such key to the backup's own."""
-    follower, keys, step = Follower(backup.schema, schema), {}, items.Step(ITEMS_IN_A_STEP)
+    follower, keys, step = Follower(backup.schema, schema), {}, items.WorkSlice(ITEMS_IN_A_STEP)
     for key, row in backup.writes[space].items():
         if step.is_full_after(row.body if row else None):
             yield
@@ -108,12 +111,12 @@ def _keys_as_in(
 
 
 def without_written_arguments(
-    edit: Edit, origin: Schema, contents: Contents, serving: Serving
-) -> Steps[Edit]:
+    edit: EntriesEdit, origin: Schema, contents: Contents, serving: Serving
+) -> Steps[EntriesEdit]:
     """Drop from an edit's `filled` and `completed` rows those whose arguments a write has since given too."""
     filled = {space: {name: set(rows) for name, rows in each.items()} for space, each in edit.filled.items()}
     completed = {space: dict(rows) for space, rows in edit.completed.items()}
-    follower, step = Follower(serving.catalog.schema, origin), items.Step(ITEMS_IN_A_STEP)
+    follower, step = Follower(serving.catalog.schema, origin), items.WorkSlice(ITEMS_IN_A_STEP)
     for space in filled.keys() | completed.keys():
         present = contents.spaces.get(space, {})
         for served_key, note in serving.contents.spaces.get(notes_of(space), {}).items():

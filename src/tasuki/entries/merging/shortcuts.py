@@ -6,14 +6,14 @@ from itertools import chain
 from tasuki.entries import items
 from tasuki.entries.comparing import Differences, follows_unchanged, has_ranks, unconverted_items
 from tasuki.entries.edits import Mode
-from tasuki.entries.items import Change, Kind, Space
-from tasuki.entries.merging.job import Job
+from tasuki.entries.items import ItemChange, ItemKind, Space
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.merging.reviving import note_row
 from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
 from tasuki.entries.rows import SESSIONS, Items, Row, Steps, are_alike, is_a_meter, item_spaces, rates_table
 
 
-def stays_as_it_is(job: Job, space: Space) -> bool:
+def stays_as_it_is(job: MergeTask, space: Space) -> bool:
     """Say whether the new version could use a space's items, and any later write to them, unchanged."""
     edit, origin, schema = job.edit, job.origin, job.schema
     if edit.mode is Mode.REPLACE or space not in job.old_spaces or space not in job.new_spaces:
@@ -33,13 +33,13 @@ def stays_as_it_is(job: Job, space: Space) -> bool:
         return False
     if is_a_meter(space) and origin.capacity(space) != schema.capacity(space):
         return False
-    profile = origin.profile_by_table.get(space.name) if space.kind is Kind.ROW else None
-    sources = [Space(Kind.MEMBER, space.name)] if space.kind is Kind.GROUP else []
-    sources += [Space(kind, profile.name) for kind in (Kind.MEMBER, Kind.GROUP) if profile]
+    profile = origin.profile_by_table.get(space.name) if space.kind is ItemKind.ROW else None
+    sources = [Space(ItemKind.MEMBER, space.name)] if space.kind is ItemKind.GROUP else []
+    sources += [Space(kind, profile.name) for kind in (ItemKind.MEMBER, ItemKind.GROUP) if profile]
     return job.merged.cut_off.isdisjoint(sources) and all(map(job.follower.changes_nothing, old))
 
 
-def has_the_same_file(job: Job, space: Space) -> bool:
+def has_the_same_file(job: MergeTask, space: Space) -> bool:
     """Say whether the new file gives the new version just the rows that the last file gave the latest."""
     edit, schema = job.edit, job.schema
     if job.undoing.touches(space) or (space in edit.kept and has_ranks(schema, space)):
@@ -56,7 +56,7 @@ def has_the_same_file(job: Job, space: Space) -> bool:
     return before is not None and before == unconverted_items(file, schema, space)
 
 
-def keep_as_it_is(job: Job, space: Space) -> None:
+def keep_as_it_is(job: MergeTask, space: Space) -> None:
     kept = item_spaces(job.origin, space)
     for each in kept:
         job.merged.result.spaces[each] = job.contents.spaces[each]
@@ -67,13 +67,13 @@ def keep_as_it_is(job: Job, space: Space) -> None:
         job.merged.large_spaces.add(space)
 
 
-def _is_large(job: Job, space: Space) -> bool:
+def _is_large(job: MergeTask, space: Space) -> bool:
     if not job.contents.is_plain(space) or space == SESSIONS:
         return False
     return is_worth_packing(job.schema.tables[space.name], len(job.contents.spaces[space]))
 
 
-def can_be_patched(job: Job, space: Space) -> bool:
+def can_be_patched(job: MergeTask, space: Space) -> bool:
     """Say whether a large table's log is as true of the new file, in each row that both files give alike."""
     edit = job.edit
     if not _is_large(job, space) or rates_table(job.schema, space) or job.has_const_rows(space):
@@ -84,7 +84,7 @@ def can_be_patched(job: Job, space: Space) -> bool:
     return before is not None and before.get(space, {}) == job.latest.base.get(space, {})
 
 
-def patch(job: Job, space: Space) -> Steps[bool]:
+def patch(job: MergeTask, space: Space) -> Steps[bool]:
     """Merge only the rows that the file changes. If they would be too many, do nothing, and return False."""
     given, present, merged = job.edit.given.base.get(space, {}), job.contents.spaces[space], job.merged
     before, file, changed = dict[bytes, bytes](), dict[bytes, bytes](), set[bytes]()
@@ -93,7 +93,7 @@ def patch(job: Job, space: Space) -> Steps[bool]:
     for keys in chain(keys_that_differ(before, file), keys_that_differ(file, before)):
         changed.update(keys)
         yield
-    rows, aside, changes, discarded = present.copy(), Differences(), list[Change](), 0
+    rows, aside, changes, discarded = present.copy(), Differences(), list[ItemChange](), 0
     for key in sorted(changed):
         now, was, wanted = (_row_in(held, key) for held in (present, before, file))
         if job.step.is_full_after(present.get(key)):
@@ -102,7 +102,7 @@ def patch(job: Job, space: Space) -> Steps[bool]:
         if is_written and job.edit.mode is Mode.UNDO:
             note_row(merged.set_aside.spared, space, key, now)
             if not is_as_wanted:
-                changes.append(Change(key, present.get(key), wanted is None))
+                changes.append(ItemChange(key, present.get(key), wanted is None))
                 continue
         if is_written:
             aside[key] = now

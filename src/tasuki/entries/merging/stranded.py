@@ -14,8 +14,8 @@ from tasuki.entries.edits import Mode, Serving, SetAside
 from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
-from tasuki.entries.merging.conversion import Conversion
-from tasuki.entries.merging.job import Job
+from tasuki.entries.merging.conversion import RowConversion
+from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import is_noted
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, rates_table, rows_in
@@ -27,7 +27,7 @@ _Unfit = list[tuple[bytes, Row, CannotFollowError]]
 class Stranded:
     """A second job beside the `main` one, which adds to the same result."""
 
-    def __init__(self, serving: Serving, main: Job) -> None:
+    def __init__(self, serving: Serving, main: MergeTask) -> None:
         merged = main.merged
         merged.stranded = own = SetAside(serving.catalog.schema, {}, filled=merged.set_aside.filled)
         shared = dataclasses.replace(
@@ -74,7 +74,7 @@ class Stranded:
         if has_rates == [True, False, False]:
             self._own.writes[space] = writes
         found.added_parameters = parameters_of(job.schema, space) - parameters_of(job.origin, space)
-        conversion = Conversion(job, space, before, (yield from job.new_file_rows(space)))
+        conversion = RowConversion(job, space, before, (yield from job.new_file_rows(space)))
         if job.edit.mode is Mode.MERGE:
             yield from self._find_overruled(found, conversion, writes, present)
         unfit = yield from self._follow(found, conversion, writes)
@@ -109,7 +109,7 @@ class Stranded:
                     found.beneath[own_key] = on_top, below
 
     def _find_overruled(
-        self, found: FromServing, conversion: Conversion, writes: Differences, present: Rows
+        self, found: FromServing, conversion: RowConversion, writes: Differences, present: Rows
     ) -> Steps[None]:
         """Judge by the serving file the writes that nobody has made over a held one.
 
@@ -127,7 +127,7 @@ class Stranded:
                 if is_carried and conversion.file_has_changed(key):
                     found.overruled.add(own_key)
 
-    def _follow(self, found: FromServing, conversion: Conversion, writes: Differences) -> Steps[_Unfit]:
+    def _follow(self, found: FromServing, conversion: RowConversion, writes: Differences) -> Steps[_Unfit]:
         """Convert the writes that the new file leaves alone, and return those that cannot follow."""
         job, space, file, unfit = self._job, conversion.space, conversion.file, _Unfit()
         present = self._main.contents.spaces[space]

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tasuki.entries import items
 from tasuki.entries.contents import Contents
-from tasuki.entries.edits import Edit, SetAside
+from tasuki.entries.edits import EntriesEdit, SetAside
 from tasuki.entries.filling import note_filled, parameter_name
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
@@ -72,7 +72,7 @@ class LeftOut:
             note_filled(part.were_filled.setdefault(space, {}), filled, key, row.body)
 
 
-def undone_parts(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
+def undone_parts(edit: EntriesEdit, origin: Schema) -> Steps[list[SetAside]]:
     """Return each part of what an edit's `undone` have set aside that counts for it, the latest first.
 
     A row that was withdrawn again has never come back, so nothing was left out of it.
@@ -99,13 +99,15 @@ def undone_parts(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
     return parts
 
 
-def by_author(saved: SetAside, edit: Edit, serving: Schema, contents: Contents) -> Steps[list[SetAside]]:
+def by_author(
+    saved: SetAside, edit: EntriesEdit, serving: Schema, contents: Contents
+) -> Steps[list[SetAside]]:
     """Divide a held version's rows into the written ones, and those that a file or an undo has completed.
 
     Each argument that was written has a note in the `contents` of the version that serves, which also has all
     written rates. A row that is older than the notes may be either, unless it is as a held undo gave it.
     """
-    follower, step = Follower(saved.schema, serving), items.Step(ITEMS_IN_A_STEP)
+    follower, step = Follower(saved.schema, serving), items.WorkSlice(ITEMS_IN_A_STEP)
     unwritten, doubted = set[_Key](), set[_Key]()
     for space, rows in saved.writes.items():
         given, notes = set[bytes](), contents.spaces.get(notes_of(space), {})
@@ -144,7 +146,7 @@ def _split(whole: SetAside, keys: Container[_Key]) -> tuple[SetAside, SetAside]:
 def _followed(
     origin: Schema, keys: Mapping[Space, Iterable[bytes]], schema: Schema
 ) -> Steps[dict[_Key, _Key]]:
-    follower, step, followed = Follower(origin, schema), items.Step(ITEMS_IN_A_STEP), {}
+    follower, step, followed = Follower(origin, schema), items.WorkSlice(ITEMS_IN_A_STEP), {}
     for space in keys.keys() & set(spaces_of(schema)):
         for key in keys[space]:
             if step.is_full_after(None):

@@ -40,7 +40,7 @@ from tasuki.entries.schema import Schema
 from tasuki.p4.key_conversion import CannotFollowError
 
 Convert = Callable[[bytes, Row | None, Container[str], Original | None, Follower], tuple[bytes, Row | None]]
-"""As `Conversion.row`."""
+"""As `RowConversion.row`."""
 
 
 def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
@@ -65,7 +65,7 @@ class Undoing:
     def __init__(self, undone: Sequence[SetAside], merged: Merged, ranked_by: Sequence[SetAside]) -> None:
         self._undone, self._ranked_by = undone, ranked_by
         self._merged, self._schema = merged, merged.catalog.schema
-        self._step = items.Step(ITEMS_IN_A_STEP)
+        self._step = items.WorkSlice(ITEMS_IN_A_STEP)
 
     def touches(self, space: Space) -> bool:
         parts = (part for each in self._undone for part in (each.writes, each.withdrawn, each.ranks))

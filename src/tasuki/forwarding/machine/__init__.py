@@ -2,26 +2,26 @@
 
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, NodeMachine, Notice
-from tasuki.forwarding.machine.custody import Cells
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
+from tasuki.forwarding.machine.custody import TrackedCells
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, LinkOutbox, PacketBatch
 from tasuki.forwarding.machine.sessions import HangUp, Invited
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
 
 __all__ = [
     "NO_DEPLOYMENT",
-    "Batch",
-    "Cells",
     "Changed",
     "Delivery",
     "Grown",
     "HangUp",
     "Invited",
+    "LinkOutbox",
     "MayGrow",
     "NodeMachine",
     "Notice",
-    "Outbox",
     "Outgrown",
+    "PacketBatch",
     "Rewritten",
     "TooBig",
+    "TrackedCells",
     "check_routes",
 ]

@@ -30,10 +30,10 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 
-from tasuki.forwarding.entries import UNRUN, Hop
+from tasuki.forwarding.entries import UNRUN, NextHop
 from tasuki.forwarding.machine.custody import Custody
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import NoRoute, Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic, NoRoute
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS
 from tasuki.forwarding.messages import Barrier, BarrierReply, Passed
@@ -53,7 +53,7 @@ class _Wait:
     is_planned: bool = False
     unsent: list[int] = field(default_factory=list)
     """The groups at which it is still behind packets."""
-    unanswered: dict[int, Hop] = field(default_factory=dict)
+    unanswered: dict[int, NextHop] = field(default_factory=dict)
     """By the barrier's serial number."""
     has_lost_a_hop: bool = False
     ticks_left: int = BACKUP_PATIENCE_TICKS
@@ -77,7 +77,7 @@ class Barriers:
 
     def __init__(
         self,
-        traffic: Traffic,
+        traffic: NodeTraffic,
         custody: Custody,
         resuming: Mapping[Vertex, NoRoute],
         examine: Callable[[list[Vertex]], None],
@@ -114,7 +114,7 @@ class Barriers:
     def are_at(self, vertex: Vertex) -> bool:
         return any(wait.vertex is vertex for wait in self._waits)
 
-    def hops_awaited_by(self, vertex: Vertex) -> Iterator[Hop]:
+    def hops_awaited_by(self, vertex: Vertex) -> Iterator[NextHop]:
         return (hop for wait in self._waits if wait.vertex is vertex for hop in wait.unanswered.values())
 
     def awaited(self) -> Iterator[str]:
@@ -186,7 +186,7 @@ class Barriers:
     def retire(self, vertex: Vertex) -> None:
         self._waits = [each for each in self._waits if each.vertex is not vertex]
 
-    def lose_source(self, generation: Generation, neighbour: str) -> None:
+    def lose_source(self, generation: NodeGeneration, neighbour: str) -> None:
         """Marks the packets that a lost neighbour's backup may pass, and awaits no more of its answers.
 
         A barrier is lost with its session, even if the next one is up before its entry is examined.
@@ -236,12 +236,12 @@ class Barriers:
                 vertex, vertex.arrivals - sum(each.packets for each in vertex.held)
             )
 
-    def send_passed(self, vertex: Vertex, hops: Iterable[Hop]) -> None:
+    def send_passed(self, vertex: Vertex, hops: Iterable[NextHop]) -> None:
         for hop in hops:
             if _has_sent_to(vertex, hop) and hop.node not in self._traffic.links.endpoints:
                 self._traffic.send(hop.node, Passed(vertex.generation.number, hop.entry))
 
-    def _send(self, wait: _Wait, hop: Hop) -> None:
+    def _send(self, wait: _Wait, hop: NextHop) -> None:
         wait.unanswered[serial := next(self._serials)] = hop
         number = wait.vertex.generation.number
         self._traffic.send(hop.node, Barrier(number, hop.entry, serial, wait.is_planned))
@@ -268,5 +268,5 @@ def _is_back(vertex: Vertex, group: int) -> bool:
     return not has_a_leaving_hop and vertex.hops_in_use.get(group) in (None, *vertex.ways(group)[:1])
 
 
-def _has_sent_to(vertex: Vertex, hop: Hop) -> bool:
+def _has_sent_to(vertex: Vertex, hop: NextHop) -> bool:
     return vertex.is_live(hop) and hop.node in vertex.sent_to

@@ -3,14 +3,14 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Forward, Hop, Ingress, Resume, Run
+from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Forward, Ingress, NextHop, Resume, Run
 from tasuki.forwarding.machine import silences
 from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.deliveries import Deliveries
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.leaving import Leaves
-from tasuki.forwarding.machine.traffic import NoRoute, Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic, NoRoute
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
 from tasuki.forwarding.messages import (
@@ -36,7 +36,7 @@ class Closing:
     entries, so that a simulation replays exactly.
     """
 
-    def __init__(self, traffic: Traffic, custody: Custody) -> None:
+    def __init__(self, traffic: NodeTraffic, custody: Custody) -> None:
         self.changed = False
         self.to_examine: dict[Vertex, None] = {}
         self.behind_packets: dict[Vertex, None] = {}
@@ -52,7 +52,7 @@ class Closing:
         self._traffic = traffic
         self._custody = custody
 
-    def wake(self, generation: Generation, held: Mapping[int, Generation]) -> None:
+    def wake(self, generation: NodeGeneration, held: Mapping[int, NodeGeneration]) -> None:
         """`held` are all the node's generations."""
         generation.awake = True
         self.waits.wake(generation)
@@ -136,7 +136,7 @@ class Closing:
             if vertex.generation.routes.deployment != deferring[0].generation.routes.deployment
         }
 
-    def receive(self, neighbour: str, generation: Generation, word: InBand) -> None:
+    def receive(self, neighbour: str, generation: NodeGeneration, word: InBand) -> None:
         vertex = generation.vertices[word.entry] if 0 <= word.entry < len(generation.vertices) else None
         if not (vertex and vertex.is_open and neighbour in vertex.sources):
             return
@@ -148,7 +148,7 @@ class Closing:
                     self._traffic.send(neighbour, Confirm(generation.number))
                 self.examine([vertex])
             case Flush():
-                vertex.flushes = {**vertex.flushes, Hop(neighbour, word.senders_entry): word.missed}
+                vertex.flushes = {**vertex.flushes, NextHop(neighbour, word.senders_entry): word.missed}
                 self.examine([vertex])
             case Waited():
                 self._traffic.groups.announce_age(vertex, word.age_s)
@@ -170,13 +170,13 @@ class Closing:
             self._send_flush(vertex, vertex.live_hops())
             self.examine([*self._resuming, vertex, *self.waits.behind(vertex)])
 
-    def repeat_flushes(self, generation: Generation, neighbour: str) -> None:
+    def repeat_flushes(self, generation: NodeGeneration, neighbour: str) -> None:
         """Tells a neighbour that has returned what it may have missed."""
         for vertex in generation.vertices:
             if vertex.flushed_for and vertex.is_open:
                 self._send_flush(vertex, [hop for hop in vertex.hops() if hop.node == neighbour])
 
-    def _send_flush(self, vertex: Vertex, hops: list[Hop]) -> None:
+    def _send_flush(self, vertex: Vertex, hops: list[NextHop]) -> None:
         for hop in hops:
             flush = Flush(vertex.generation.number, hop.entry, vertex.index, vertex.flushed_for)
             self._traffic.send(hop.node, flush)
@@ -257,7 +257,7 @@ class Closing:
     def _is_beside_its_rack(self, resume: Vertex) -> bool:
         return all(hop.node in self._traffic.links.endpoints for hop in resume.hops())
 
-    def review_refusals(self, generation: Generation) -> None:
+    def review_refusals(self, generation: NodeGeneration) -> None:
         """Updates a generation's refusals at once, and not only when its entries are next examined."""
         for vertex in generation.vertices:
             if vertex.is_open:
@@ -304,7 +304,7 @@ class Closing:
         is_late = self._is_overdue(vertex) or any(each.is_for_a_receipt for each in refusals)
         return is_late and vertex.duty is Duty.RUN
 
-    def resumed_hops(self, generation: Generation) -> set[Hop]:
+    def resumed_hops(self, generation: NodeGeneration) -> set[NextHop]:
         """Returns the hops of the entries whose buffered packets a later generation takes."""
         resumed = (end.vertex for end in self._resuming.values() if end.vertex.generation is generation)
         return {hop for vertex in resumed for hop in vertex.hops()}
@@ -422,7 +422,9 @@ def _flushed_by_all_sources(vertex: Vertex) -> int:
     return min(missed, default=generation.number if is_resumed else 0)
 
 
-def _resumed_group(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> NoRoute | None:
+def _resumed_group(
+    generation: NodeGeneration, resume: Resume, held: Mapping[int, NodeGeneration]
+) -> NoRoute | None:
     """None if the older generation has gone. Another tenant's packets can never be resumed."""
     older = held.get(resume.generation)
     if older is None or older.routes.deployment != generation.routes.deployment:

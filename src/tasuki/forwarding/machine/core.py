@@ -18,18 +18,26 @@ from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Register
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.machine.custody import NO_LOG, Copies, Custody, Log, NewCells
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.custody import NO_LOG, Custody, NewCells, RegisterCopies, WriteAheadLog
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.outboxes import Outboxes, PlainOutboxes
 from tasuki.forwarding.machine.reception import Reception
 from tasuki.forwarding.machine.sessions import HangUp, Invited
-from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig, Traffic
+from tasuki.forwarding.machine.traffic import (
+    Delivery,
+    Grown,
+    MayGrow,
+    NodeTraffic,
+    Outgrown,
+    Rewritten,
+    TooBig,
+)
 from tasuki.forwarding.machine.vertex import Digests
 from tasuki.forwarding.messages import (
     Message,
 )
 from tasuki.forwarding.node import Binding
-from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
+from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, SegmentRunner
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.forwarding.snapshots import Snapshot
 
@@ -48,7 +56,7 @@ class NodeMachine(Reception):
         name: str,
         fabric: Fabric,
         *,
-        segments: Callable[[Binding, Mapping[str, Any]], Runner],
+        segments: Callable[[Binding, Mapping[str, Any]], SegmentRunner],
         new_cells: NewCells,
         new_buckets: NewCells | None = None,
         new_loop: Callable[[int], Loop] = PacketLoop,
@@ -57,7 +65,7 @@ class NodeMachine(Reception):
         fast_path: FastPath | None = None,
         outboxes: Outboxes | None = None,
         empty_sockets: Callable[[], bool] = lambda: True,
-        log: Log = NO_LOG,
+        log: WriteAheadLog = NO_LOG,
         lease_clock: Callable[[], float] | None = None,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
@@ -68,8 +76,8 @@ class NodeMachine(Reception):
         wait for leases. It must be the loop's clock, and go on while the process is paused.
         """
         loop = new_loop(fabric.metadata_budget_bytes)
-        traffic = Traffic(name, loop, outboxes or PlainOutboxes(loop), spare_bytes)
-        copies = Copies(new_cells, new_buckets or new_cells, traffic.marks, log)
+        traffic = NodeTraffic(name, loop, outboxes or PlainOutboxes(loop), spare_bytes)
+        copies = RegisterCopies(new_cells, new_buckets or new_cells, traffic.marks, log)
         custody = Custody(traffic, copies, fast_path)
         parts = traffic, copies, custody, segments, digests, empty_sockets, lease_clock
         super().__init__(name, *parts, has_a_fast_path=fast_path is not None)
@@ -241,7 +249,7 @@ class NodeMachine(Reception):
 
     def take(
         self, neighbour: str, packet_credit_bytes: float, link_credit_bytes: float = math.inf
-    ) -> list[Batch | Message]:
+    ) -> list[PacketBatch | Message]:
         """What to send now. With no credit, only messages that are ahead of their deployment's packets."""
         outboxes, link = (
             cast(PlainOutboxes, self._traffic.links.outboxes),
@@ -262,7 +270,7 @@ class NodeMachine(Reception):
 
     def count_excess(self, neighbour: str, origins: bytes) -> None:
         """Packets beyond their demand have been taken out of a link's outlet, and dropped."""
-        self._traffic.books.count_unsent(neighbour, Batch(b"", origins), "over_demand")
+        self._traffic.books.count_unsent(neighbour, PacketBatch(b"", origins), "over_demand")
 
     @property
     def settled(self) -> bool:

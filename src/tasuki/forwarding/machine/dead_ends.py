@@ -13,10 +13,10 @@ An endpoint that has missed several commits needs no such notice. The routes tha
 already, so their registers have gone on without them, and its whole backlog would be overtaken there.
 """
 
-from tasuki.forwarding.entries import TO_STANDBY, Hop, Ingress
+from tasuki.forwarding.entries import TO_STANDBY, Ingress, NextHop
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import DeadEnd
 
@@ -25,7 +25,7 @@ NEW_ROUTES_WAIT_TICKS = 80
 
 
 class DeadEnds:
-    def __init__(self, traffic: Traffic, closing: Closing) -> None:
+    def __init__(self, traffic: NodeTraffic, closing: Closing) -> None:
         self._traffic = traffic
         self._closing = closing
         self._ticks_left: dict[Vertex, int] = {}
@@ -34,7 +34,7 @@ class DeadEnds:
     def needs_tick(self) -> bool:
         return bool(self._ticks_left)
 
-    def give_up(self, generation: Generation, neighbour: str) -> None:
+    def give_up(self, generation: NodeGeneration, neighbour: str) -> None:
         """Takes in that a lost neighbour will not return to a generation."""
         if neighbour in generation.away:
             return  # It had been vacated, so no packet awaits it.
@@ -43,19 +43,19 @@ class DeadEnds:
             if vertex.is_open and any(hop.node == neighbour for hop in _hops_without_a_way(vertex)):
                 self._tell_sources(vertex)
 
-    def hear(self, neighbour: str, generation: Generation, word: DeadEnd) -> None:
+    def hear(self, neighbour: str, generation: NodeGeneration, word: DeadEnd) -> None:
         self._closing.account()
         for vertex in generation.vertices:
             if not (vertex.is_open and neighbour in vertex.sent_to) or vertex.is_a_dead_end:
                 continue
-            if Hop(neighbour, word.entry) not in _hops_in_use(vertex):
+            if NextHop(neighbour, word.entry) not in _hops_in_use(vertex):
                 continue
             if isinstance(vertex.entry.action, Ingress):
                 self._await_new_routes(vertex)
             else:
                 self._tell_sources(vertex)
 
-    def learn_of_missed_routes(self, generation: Generation) -> None:
+    def learn_of_missed_routes(self, generation: NodeGeneration) -> None:
         """Takes in that an endpoint wakes a generation which routes that it lacks have already replaced."""
         for vertex in generation.vertices:
             if isinstance(vertex.entry.action, Ingress) and vertex.ordered_groups and vertex.has_input:
@@ -88,16 +88,16 @@ class DeadEnds:
             self._traffic.send(source, DeadEnd(vertex.generation.number, vertex.index))
 
 
-def _hops_without_a_way(vertex: Vertex) -> list[Hop]:
+def _hops_without_a_way(vertex: Vertex) -> list[NextHop]:
     """Lists the hops of the groups that can only buffer packets."""
-    hops: list[Hop] = []
+    hops: list[NextHop] = []
     for group, of_group in vertex.entry.groups.items():
         if group != TO_STANDBY and not (vertex.entry.watched or vertex.next_hop(group)):
             hops += of_group
     return hops
 
 
-def _hops_in_use(vertex: Vertex) -> list[Hop]:
+def _hops_in_use(vertex: Vertex) -> list[NextHop]:
     """Lists each group's hop, or its first live one if that refuses."""
     firsts = (
         vertex.next_hop(group) or next(filter(vertex.is_live, hops), None)

@@ -22,8 +22,8 @@ from collections.abc import Callable, Collection, Iterator
 from typing import cast
 
 from tasuki.forwarding.entries import Deliver, Turn
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.messages import Ending, LastDelivery
@@ -32,7 +32,7 @@ from tasuki.forwarding.messages import Ending, LastDelivery
 class Deliveries:
     """`has_news` is set whenever some entry's wait may have ended."""
 
-    def __init__(self, traffic: Traffic, account: Callable[[], None]) -> None:
+    def __init__(self, traffic: NodeTraffic, account: Callable[[], None]) -> None:
         self.has_news = False
         self._traffic, self._account = traffic, account
         self._arrivals: dict[Vertex, int] = {}  # For each that waits, those of the resumed entries ahead.
@@ -42,7 +42,7 @@ class Deliveries:
         # By deployment, and then by rack and generation.
         self._endings: defaultdict[str, dict[tuple[str, int], Ending]] = defaultdict(dict)
 
-    def wake(self, generation: Generation) -> None:
+    def wake(self, generation: NodeGeneration) -> None:
         for vertex in generation.vertices:
             if isinstance(vertex.entry.action, Deliver):
                 self._ticks_left[vertex] = PATIENCE_TICKS
@@ -154,7 +154,7 @@ class Deliveries:
         endings = (_ending_of(each, newest) for each in self._ticks_left if each.generation in older)
         return max(least, min(endings, default=Ending.OVER))
 
-    def _generations_of(self, deployment: str) -> Iterator[Generation]:
+    def _generations_of(self, deployment: str) -> Iterator[NodeGeneration]:
         return (each for each in self._traffic.generations.values() if each.routes.deployment == deployment)
 
     def _listeners(self, deployment: str) -> set[str]:

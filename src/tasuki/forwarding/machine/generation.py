@@ -6,13 +6,13 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from tasuki.forwarding.entries import (
     UNRUN,
-    Hop,
     Ingress,
+    NextHop,
 )
 from tasuki.forwarding.machine.vertex import Digests, Vertex
 from tasuki.forwarding.messages import Refuse, StreamMessage
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
-from tasuki.forwarding.packets import Allowance, Runner
+from tasuki.forwarding.packets import CopyAllowance, SegmentRunner
 
 
 class Recovery(enum.Enum):
@@ -37,7 +37,7 @@ def _stuck_at(vertex: Vertex, group: int) -> tuple[int, int] | None:
     return None if vertex.is_open and vertex.has_a_hop(group) else (vertex.index, group)
 
 
-class Generation:
+class NodeGeneration:
     """Nothing is sent to a neighbour in `dead`. Its edges are closed, or only down if it is `recovering`.
 
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
@@ -54,17 +54,17 @@ class Generation:
         self.routes = routes
         self.number = routes.generation
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
-        self.runners: dict[int, Runner] = {}
+        self.runners: dict[int, SegmentRunner] = {}
         self.digests: dict[int, Sequence[Digests]] = {}
-        self.allowances = {segment: Allowance(*rates) for segment, rates in routes.allowances.items()}
+        self.allowances = {segment: CopyAllowance(*rates) for segment, rates in routes.allowances.items()}
         self.open_vertices = len(self.vertices)
         self.dead: set[str] = set()
         self.recovering: dict[str, Recovery] = {}
         self.restored: dict[str, int] = {}
         self.unjoined: set[str] = set()
-        self.refused: dict[Hop, Refuse] = {}
-        self.leaves: dict[Hop, int] = {}
-        self.vacated_hops: set[Hop] = set()
+        self.refused: dict[NextHop, Refuse] = {}
+        self.leaves: dict[NextHop, int] = {}
+        self.vacated_hops: set[NextHop] = set()
         self.away: set[str] = set()
         self.order = 0
         self.is_sealed = self.is_empty = self.is_unloaded = self.is_mending = False
@@ -148,21 +148,21 @@ class Generation:
     def has_open_edge(self, neighbour: str) -> bool:
         return self.inbound[neighbour] > 0 or self.outbound[neighbour] > 0
 
-    def tag_of(self, hop: Hop) -> int:
+    def tag_of(self, hop: NextHop) -> int:
         return self.routes.first_tags[hop.node] + hop.entry
 
-    def hops_on(self, neighbour: str) -> list[Hop]:
+    def hops_on(self, neighbour: str) -> list[NextHop]:
         hops = (hop for vertex in self.vertices for hop in vertex.hops() if hop.node == neighbour)
         return list(dict.fromkeys(hops))
 
-    def note_leave(self, hop: Hop, serial: int) -> None:
+    def note_leave(self, hop: NextHop, serial: int) -> None:
         self.vacated_hops.discard(hop)
         if serial:
             self._displace(hop, serial)
         else:
             self.leaves.pop(hop, None)
 
-    def _displace(self, hop: Hop, serial: int) -> None:
+    def _displace(self, hop: NextHop, serial: int) -> None:
         self.leaves[hop] = serial
         for vertex in self.vertices:
             if groups := [group for group, hops in vertex.entry.groups.items() if hop in hops]:
@@ -208,7 +208,7 @@ class Generation:
             vertex.sources = [source for source in vertex.sources if source != neighbour]
         self.recovering.pop(neighbour, None)
 
-    def restore(self, neighbour: str, lost_packets: int) -> list[Hop]:
+    def restore(self, neighbour: str, lost_packets: int) -> list[NextHop]:
         """Brings a neighbour's edges up again. Gives the far end of each that this node has closed."""
         del self.recovering[neighbour]
         self.dead.remove(neighbour)

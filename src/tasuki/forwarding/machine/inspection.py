@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterable, Mapping
 
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import Run
-from tasuki.forwarding.machine.custody import Cells, Copies, Custody
+from tasuki.forwarding.machine.custody import Custody, RegisterCopies, TrackedCells
 from tasuki.forwarding.machine.custody.log import Checkpoint, Record
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.node import NodeRoutes, Progress
-from tasuki.forwarding.packets import Runner
+from tasuki.forwarding.packets import SegmentRunner
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 
@@ -17,7 +17,7 @@ from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 class Inspection:
     """The part of `NodeMachine` that reports and controllers use."""
 
-    def __init__(self, name: str, traffic: Traffic, copies: Copies, custody: Custody) -> None:
+    def __init__(self, name: str, traffic: NodeTraffic, copies: RegisterCopies, custody: Custody) -> None:
         self._name, self._traffic, self._copies, self._custody = name, traffic, copies, custody
         self._generations = traffic.generations
 
@@ -102,7 +102,7 @@ class Inspection:
     def routes_of(self, deployment: str) -> list[NodeRoutes]:
         return [generation.routes for generation in self._generations_of(deployment)]
 
-    def _generations_of(self, deployment: str) -> list[Generation]:
+    def _generations_of(self, deployment: str) -> list[NodeGeneration]:
         return [g for g in self._generations.values() if g.routes.deployment == deployment]
 
     def take_work(self) -> list[tuple[NodeRoutes, float]]:
@@ -137,14 +137,14 @@ class Inspection:
         """Returns the shares that this switch had left when it was reprogrammed, and has yet to install."""
         return [generation.routes for generation in self._generations.values() if generation.is_unloaded]
 
-    def runner(self, number: int, segment: int) -> Runner | None:
+    def runner(self, number: int, segment: int) -> SegmentRunner | None:
         """Returns what runs a segment of a generation here, if anything does."""
         generation = self._generations.get(number)
         return generation.runners.get(segment) if generation else None
 
     # Registers
 
-    def cells(self, register_id: str) -> Cells | None:
+    def cells(self, register_id: str) -> TrackedCells | None:
         copy = self._copies.by_id.get(register_id)
         return copy.cells if copy else None
 

@@ -18,7 +18,7 @@ the same tag the older has been dropped, though an endpoint that was silent may 
 
 from collections.abc import Iterable
 
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.node import NodeRoutes
 
 
@@ -42,7 +42,7 @@ class Invitations:
         return number > self._revision
 
 
-def sharing_tags(node: str, routes: NodeRoutes, held: Iterable[Generation]) -> list[int]:
+def sharing_tags(node: str, routes: NodeRoutes, held: Iterable[NodeGeneration]) -> list[int]:
     """Lists the generations that have any of the tags which these routes need on a node."""
     first_tag = routes.first_tags.get(node, 0)
     tags = range(first_tag, first_tag + len(routes.entries))

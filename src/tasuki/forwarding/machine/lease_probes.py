@@ -15,19 +15,19 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from tasuki.forwarding.entries import Hop
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.entries import NextHop
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import LeaseProbe, LeaseReply
 from tasuki.p4 import PASS_PORT
 
 
 class LeaseProbes:
-    def __init__(self, traffic: Traffic, stops_packets: Callable[[Vertex], bool]) -> None:
+    def __init__(self, traffic: NodeTraffic, stops_packets: Callable[[Vertex], bool]) -> None:
         self._traffic, self._stops_packets = traffic, stops_packets
 
-    def hear(self, neighbour: str, generation: Generation, probe: LeaseProbe) -> None:
+    def hear(self, neighbour: str, generation: NodeGeneration, probe: LeaseProbe) -> None:
         vertex = self._traffic.vertices.get(probe.tag)
         if vertex is None or vertex.generation is not generation:
             return
@@ -49,17 +49,17 @@ class LeaseProbes:
         else:
             self._answer(generation, probe, is_granted=True)
 
-    def pass_back(self, generation: Generation, reply: LeaseReply) -> None:
+    def pass_back(self, generation: NodeGeneration, reply: LeaseReply) -> None:
         *rest, link = reply.way_back
         if (neighbour := self._traffic.links.neighbours.get(link)) and neighbour not in generation.dead:
             self._traffic.send(neighbour, replace(reply, way_back=tuple(rest)))
 
-    def _answer(self, generation: Generation, probe: LeaseProbe, *, is_granted: bool) -> None:
+    def _answer(self, generation: NodeGeneration, probe: LeaseProbe, *, is_granted: bool) -> None:
         about = probe.generation, probe.ingress_tag, probe.group, probe.sent_s, probe.weight, probe.way_back
         self.pass_back(generation, LeaseReply(*about, is_granted))
 
 
-def pass_on(probe: LeaseProbe, vertex: Vertex, groups: Sequence[int], traffic: Traffic) -> bool:
+def pass_on(probe: LeaseProbe, vertex: Vertex, groups: Sequence[int], traffic: NodeTraffic) -> bool:
     """Sends a part of a probe to each hop that these groups take. Says whether there is any."""
     generation = vertex.generation
     hops = list(dict.fromkeys(filter(None, (_hop_of(vertex, group) for group in groups))))
@@ -73,7 +73,7 @@ def pass_on(probe: LeaseProbe, vertex: Vertex, groups: Sequence[int], traffic: T
     return True
 
 
-def _hop_of(vertex: Vertex, group: int) -> Hop | None:
+def _hop_of(vertex: Vertex, group: int) -> NextHop | None:
     """A group that awaits a barrier, as when a switch leaves for an outage, is probed by the hop to come."""
     return next(iter(vertex.ways(group)), None) if group in vertex.moving else vertex.next_hop(group)
 

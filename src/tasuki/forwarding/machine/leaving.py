@@ -17,11 +17,11 @@ that is only cut off has not answered, and a `Leave` outlasts a cut.
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
-from tasuki.forwarding.entries import TO_STANDBY, Hop
+from tasuki.forwarding.entries import TO_STANDBY, NextHop
 from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import Leave, Vacated
 
@@ -31,7 +31,7 @@ class Leaves:
 
     def __init__(
         self,
-        traffic: Traffic,
+        traffic: NodeTraffic,
         custody: Custody,
         barriers: Barriers,
         examine: Callable[[Iterable[Vertex]], None],
@@ -65,7 +65,7 @@ class Leaves:
             vertex.vacated_by |= {neighbour}
             self._examine([vertex])
 
-    def repeat_answers(self, generation: Generation, neighbour: str, standing: Mapping[int, int]) -> None:
+    def repeat_answers(self, generation: NodeGeneration, neighbour: str, standing: Mapping[int, int]) -> None:
         """Takes the `Leave`s that stand at a neighbour that is rebound. Its vacated entries stay so."""
         for hop in generation.hops_on(neighbour):
             was_vacated = hop in generation.vacated_hops
@@ -118,7 +118,7 @@ class Leaves:
                 if hop not in in_use:
                     self._vacate(generation, hop)
 
-    def _in_use(self, vertex: Vertex) -> Iterator[Hop]:
+    def _in_use(self, vertex: Vertex) -> Iterator[NextHop]:
         """Yields the hops that have an entry's earlier packets or its barriers, or would get its next."""
         yield from self._barriers.hops_awaited_by(vertex)
         for group in vertex.entry.groups:
@@ -126,7 +126,7 @@ class Leaves:
                 yield from vertex.ways(group)[:1]
                 yield from filter(None, [vertex.hops_in_use.get(group)])
 
-    def _vacate(self, generation: Generation, hop: Hop) -> None:
+    def _vacate(self, generation: NodeGeneration, hop: NextHop) -> None:
         generation.vacated_hops.add(hop)
         self._traffic.send(hop.node, Vacated(generation.number, hop.entry, generation.leaves[hop]))
 

@@ -7,15 +7,15 @@ from typing import Any
 from tasuki.errors import InputError
 from tasuki.forwarding.entries import Ingress, Run
 from tasuki.forwarding.machine.checks import check_routes
-from tasuki.forwarding.machine.custody import Copies, Custody
+from tasuki.forwarding.machine.custody import Custody, RegisterCopies
 from tasuki.forwarding.machine.dead_ends import DeadEnds
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.lease_probes import LeaseProbes
 from tasuki.forwarding.machine.outages import Outages
 from tasuki.forwarding.machine.renewals import Renewals
 from tasuki.forwarding.machine.sessions import Invited, Sessions
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Digests
 from tasuki.forwarding.messages import (
     Bind,
@@ -24,7 +24,7 @@ from tasuki.forwarding.messages import (
     Unbind,
 )
 from tasuki.forwarding.node import Binding, NodeRoutes, Phase, SenderRule
-from tasuki.forwarding.packets import Runner
+from tasuki.forwarding.packets import SegmentRunner
 
 _REMEMBERED_GENERATIONS = 32
 
@@ -35,10 +35,10 @@ class Lifecycle(Sessions):
     def __init__(
         self,
         name: str,
-        traffic: Traffic,
-        copies: Copies,
+        traffic: NodeTraffic,
+        copies: RegisterCopies,
         custody: Custody,
-        segments: Callable[[Binding, Mapping[str, Any]], Runner],
+        segments: Callable[[Binding, Mapping[str, Any]], SegmentRunner],
         digests: Callable[[Binding], Iterable[Digests]],
         empty_sockets: Callable[[], bool],
         lease_clock: Callable[[], float] | None,
@@ -81,9 +81,9 @@ class Lifecycle(Sessions):
                 for message in early:
                     self._custody.receive(neighbour, message)
 
-    def _add(self, routes: NodeRoutes, *, is_by_invitation: bool = False) -> Generation:
+    def _add(self, routes: NodeRoutes, *, is_by_invitation: bool = False) -> NodeGeneration:
         check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)
-        generation = Generation(routes, routes.first_tags.get(self._name, 0))
+        generation = NodeGeneration(routes, routes.first_tags.get(self._name, 0))
         generation.is_by_invitation = is_by_invitation
         self._custody.add(generation)
         try:
@@ -101,7 +101,7 @@ class Lifecycle(Sessions):
         self._note_change()
         return generation
 
-    def _bind_segments(self, generation: Generation) -> None:
+    def _bind_segments(self, generation: NodeGeneration) -> None:
         runners = generation.runners
         for vertex in generation.vertices:
             if isinstance(run := vertex.entry.action, Run):
@@ -111,7 +111,7 @@ class Lifecycle(Sessions):
                     generation.digests[run.segment] = tuple(self._digests(binding))
                 vertex.runner = runners[run.segment]
 
-    def _hear_bind(self, neighbour: str, generation: Generation) -> None:
+    def _hear_bind(self, neighbour: str, generation: NodeGeneration) -> None:
         """A neighbour that is back from its outage gets its answer, and all that has waited for it."""
         generation.unbound.discard(neighbour)
         if (waiting := generation.loading.pop(neighbour, None)) is not None:
@@ -217,7 +217,7 @@ class Lifecycle(Sessions):
             self._rebinding.lift_refusals(generation)
         self._note_change()
 
-    def _wake(self, generation: Generation) -> None:
+    def _wake(self, generation: NodeGeneration) -> None:
         for neighbour in sorted(generation.unbound - generation.dead):
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.give_up(neighbour)
@@ -251,7 +251,7 @@ class Lifecycle(Sessions):
             del self._committed[deployment]
             self._closing.deliveries.forget(deployment)
 
-    def _unload(self, generation: Generation) -> None:
+    def _unload(self, generation: NodeGeneration) -> None:
         self._custody.reclaim(generation)
         generation.is_unloaded = True
         generation.runners.clear()
@@ -261,7 +261,7 @@ class Lifecycle(Sessions):
             self._traffic.loop.set_rule(vertex.tag, None)
         self._note_change()
 
-    def _load(self, generation: Generation) -> None:
+    def _load(self, generation: NodeGeneration) -> None:
         """Its entries get their rules again as their sources are rebound."""
         self._bind_segments(generation)
         generation.is_unloaded = False
@@ -291,7 +291,7 @@ class Lifecycle(Sessions):
             ports.give_up(unheard)
             self._note_change()
 
-    def _invite(self, generation: Generation) -> None:
+    def _invite(self, generation: NodeGeneration) -> None:
         """Offers silent endpoints their shares.
 
         An endpoint that may only be out of the leader's reach is awaited.

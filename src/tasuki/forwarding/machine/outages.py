@@ -21,13 +21,17 @@ from collections.abc import Mapping
 
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.custody import Custody
-from tasuki.forwarding.machine.generation import Generation, Recovery
+from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
 from tasuki.forwarding.machine.rebinding import Rebinding
 
 
 class Outages:
     def __init__(
-        self, generations: Mapping[int, Generation], closing: Closing, rebinding: Rebinding, custody: Custody
+        self,
+        generations: Mapping[int, NodeGeneration],
+        closing: Closing,
+        rebinding: Rebinding,
+        custody: Custody,
     ) -> None:
         self._generations, self._closing, self._rebinding = generations, closing, rebinding
         self._custody = custody
@@ -66,11 +70,11 @@ class Outages:
                 if mending and mending.is_mending:
                     mending.is_mending, self._closing.changed = False, True
 
-    def _is_vacated(self, generation: Generation) -> bool:
+    def _is_vacated(self, generation: NodeGeneration) -> bool:
         is_idle = all(each.closed or each.is_vacated or each.entry.watched for each in generation.vertices)
         return generation.awake and is_idle and not generation.buffered and self._custody.may_seal(generation)
 
-    def _return_to(self, generation: Generation) -> None:
+    def _return_to(self, generation: NodeGeneration) -> None:
         """Recalls all its lost neighbours afresh, since it may have ignored their recalls."""
         generation.is_sealed = generation.is_empty = False
         for neighbour, recovery in generation.recovering.items():

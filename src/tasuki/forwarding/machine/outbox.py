@@ -22,13 +22,13 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from tasuki.forwarding import messages
-from tasuki.forwarding.messages import AheadOfPackets, Commit, Message, Writes
+from tasuki.forwarding.messages import AheadOfPackets, CellWrites, Commit, Message
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
     PIECE_BYTES,
     RECORD_HEADER,
     RELEASED,
-    Exit,
+    GroupExit,
     Loop,
     split_origins,
 )
@@ -40,7 +40,7 @@ PASSED_FROM_BYTES = PIECE_BYTES
 """Fewer packets than these are gone too soon to be worth passing."""
 
 
-class Batch(NamedTuple):
+class PacketBatch(NamedTuple):
     """Only `records` is sent. The origins let a packet that was never sent take a backup, or be counted."""
 
     records: bytes
@@ -62,36 +62,36 @@ class Batch(NamedTuple):
     def tags(self) -> Iterator[int]:
         return iter(memoryview(self.origins).cast("H")[1 :: ORIGIN_BYTES // 2])
 
-    def pieces(self, loop: Loop, most_bytes: int = PIECE_BYTES) -> list["Batch"]:
-        return [Batch(*piece) for piece in loop.divide(*self, most_bytes)]
+    def pieces(self, loop: Loop, most_bytes: int = PIECE_BYTES) -> list["PacketBatch"]:
+        return [PacketBatch(*piece) for piece in loop.divide(*self, most_bytes)]
 
-    def addressed_to(self, tag: int, loop: Loop) -> "Batch":
+    def addressed_to(self, tag: int, loop: Loop) -> "PacketBatch":
         """Returns the packets for an entry of this node. Buffered ones may bear the tag of a next hop."""
-        return Batch(*loop.readdress(*self, tag, 0, Exit(RELEASED, tag)))
+        return PacketBatch(*loop.readdress(*self, tag, 0, GroupExit(RELEASED, tag)))
 
     def put_back(self, loop: Loop) -> None:
         """Gives the packets to the entries that their tags name, with all that their origins say of them."""
         loop.process(RELEASED, loop.with_markers(RELEASED, *self))
 
 
-class Share(NamedTuple):
+class LinkShare(NamedTuple):
     """The parts of a link's capacity that are reserved for one deployment."""
 
     demand: float = 0.0
     backups: float = 0.0
 
 
-NO_SHARE = Share()
+NO_SHARE = LinkShare()
 
 
-def charged_bytes(item: Batch | Message) -> int:
+def charged_bytes(item: PacketBatch | Message) -> int:
     """Returns the credit that an item waits for. Other messages than register writes are too small to."""
-    if isinstance(item, Batch):
+    if isinstance(item, PacketBatch):
         return len(item.records)
-    return sum(len(update.cells) for update in item.updates) if isinstance(item, Writes) else 0
+    return sum(len(update.cells) for update in item.updates) if isinstance(item, CellWrites) else 0
 
 
-class Lane(enum.IntEnum):
+class OutboxLane(enum.IntEnum):
     """An `EXPRESS` message passes a long queue as far as all in it are `PASSABLE`."""
 
     PASSABLE = 0
@@ -99,25 +99,27 @@ class Lane(enum.IntEnum):
     EXPRESS = 2
 
 
-_PASSABLE = Batch | messages.Close | messages.Flush | messages.Waited | messages.Barrier | messages.Passed
+_PASSABLE = (
+    PacketBatch | messages.Close | messages.Flush | messages.Waited | messages.Barrier | messages.Passed
+)
 _ANSWER = messages.Confirm | messages.BarrierReply | messages.Refuse
 _EXPRESS = messages.StreamMessage | messages.Bind | Commit | messages.LastDelivery | _ANSWER
 
 
-def lane_of(item: Batch | Message) -> Lane:
+def lane_of(item: PacketBatch | Message) -> OutboxLane:
     if isinstance(item, _PASSABLE):
-        return Lane.PASSABLE
-    return Lane.EXPRESS if isinstance(item, _EXPRESS) else Lane.ORDINARY
+        return OutboxLane.PASSABLE
+    return OutboxLane.EXPRESS if isinstance(item, _EXPRESS) else OutboxLane.ORDINARY
 
 
-class _Queue:
+class _DeploymentQueue:
     """`owed_bytes` is what the link owes this deployment by each part of its share.
 
     Its `turn` rises by the bytes that it is given beyond its share.
     """
 
     def __init__(self) -> None:
-        self.items: deque[Batch | Message] = deque()
+        self.items: deque[PacketBatch | Message] = deque()
         self.share = NO_SHARE
         self.size_bytes = self.packet_bytes = self.turn = 0
         self.owed_bytes = [0.0, 0.0]
@@ -146,42 +148,46 @@ class _Queue:
             self.owed_bytes[part] = min(earned_bytes, self.size_bytes + PIECE_BYTES)
 
 
-class Outbox:
+class LinkOutbox:
     """Every batch in it is a piece. `size_bytes` is all that waits, and `packet_bytes` only the packets."""
 
     def __init__(self) -> None:
         self.size_bytes = self.packet_bytes = 0
         self._count = self._turn = 0
-        self._queues = {NO_DEPLOYMENT: _Queue()}  # It comes first, so that nothing overtakes its messages.
+        self._queues = {
+            NO_DEPLOYMENT: _DeploymentQueue()
+        }  # It comes first, so that nothing overtakes its messages.
         self._pieces_by_tag: Counter[int] = Counter()
         self._deployments: dict[int, str] = {}
 
     def __len__(self) -> int:
         return self._count
 
-    def put(self, deployment: str, item: Batch | Message, share: Share = NO_SHARE) -> None:
+    def put(self, deployment: str, item: PacketBatch | Message, share: LinkShare = NO_SHARE) -> None:
         """Queues an item.
 
         A message stays behind its generation's other items, even once its deployment is unknown.
         """
-        if not isinstance(item, Batch | Commit | AheadOfPackets):
+        if not isinstance(item, PacketBatch | Commit | AheadOfPackets):
             if deployment == NO_DEPLOYMENT:
                 deployment = self._deployments.get(item.generation, deployment)
             self._deployments[item.generation] = deployment
         if (queue := self._queues.get(deployment)) is None:
-            queue = self._queues[deployment] = _Queue()
+            queue = self._queues[deployment] = _DeploymentQueue()
         if share != queue.share:
-            queue.share = Share(*map(max, queue.share, share))
+            queue.share = LinkShare(*map(max, queue.share, share))
         queue.turn = max(queue.turn, self._turn)
         place = len(queue.items)
-        if queue.packet_bytes >= PASSED_FROM_BYTES and lane_of(item) is Lane.EXPRESS:
+        if queue.packet_bytes >= PASSED_FROM_BYTES and lane_of(item) is OutboxLane.EXPRESS:
             place -= sum(
-                1 for _ in takewhile(lambda each: lane_of(each) is Lane.PASSABLE, reversed(queue.items))
+                1 for _ in takewhile(lambda each: lane_of(each) is OutboxLane.PASSABLE, reversed(queue.items))
             )
         queue.items.insert(place, item)
         self._count_in(queue, item, 1)
 
-    def take(self, packet_credit_bytes: float, link_credit_bytes: float = math.inf) -> list[Batch | Message]:
+    def take(
+        self, packet_credit_bytes: float, link_credit_bytes: float = math.inf
+    ) -> list[PacketBatch | Message]:
         """Gives items until the credit is spent. Register writes need only the link's, and packets both."""
         taken, spent_bytes = [], 0
         while queue := self._next_queue(packet_credit_bytes - spent_bytes, link_credit_bytes - spent_bytes):
@@ -191,10 +197,10 @@ class Outbox:
                 spent_bytes += size_bytes
                 self._charge(queue, size_bytes)
         if not self._count:
-            self._queues, self._deployments, self._turn = {NO_DEPLOYMENT: _Queue()}, {}, 0
+            self._queues, self._deployments, self._turn = {NO_DEPLOYMENT: _DeploymentQueue()}, {}, 0
         return taken
 
-    def shed(self, keep_bytes: float) -> list[Batch]:
+    def shed(self, keep_bytes: float) -> list[PacketBatch]:
         """Removes the longest queues' newest packets until the rest fit, and gives them. Messages stay."""
         shed = []
         while self.size_bytes > keep_bytes:
@@ -202,7 +208,7 @@ class Outbox:
             if not queue.packet_bytes:
                 break
             behind = []
-            while not isinstance(item := queue.items.pop(), Batch):
+            while not isinstance(item := queue.items.pop(), PacketBatch):
                 behind.append(item)
             queue.items.extend(reversed(behind))
             self._count_in(queue, item, -1)
@@ -213,25 +219,25 @@ class Outbox:
         """Returns how much waits, for each deployment that has anything."""
         return {deployment: queue.size_bytes for deployment, queue in self._queues.items() if queue.items}
 
-    def pieces(self) -> Iterator[Batch]:
+    def pieces(self) -> Iterator[PacketBatch]:
         for queue in self._queues.values():
-            yield from (item for item in queue.items if isinstance(item, Batch))
+            yield from (item for item in queue.items if isinstance(item, PacketBatch))
 
     def holds_packets_of(self, tag: int) -> bool:
         return self._pieces_by_tag[tag] > 0
 
-    def _next_queue(self, packet_credit_bytes: float, link_credit_bytes: float) -> _Queue | None:
+    def _next_queue(self, packet_credit_bytes: float, link_credit_bytes: float) -> _DeploymentQueue | None:
         ready = []
         for queue in self._queues.values():
             if not queue.items:
                 continue
             if not charged_bytes(first := queue.items[0]):
                 return queue
-            if link_credit_bytes > 0 and (packet_credit_bytes > 0 or isinstance(first, Writes)):
+            if link_credit_bytes > 0 and (packet_credit_bytes > 0 or isinstance(first, CellWrites)):
                 ready.append(queue)
-        return min(ready, key=_Queue.rank, default=None)
+        return min(ready, key=_DeploymentQueue.rank, default=None)
 
-    def _charge(self, queue: _Queue, size_bytes: int) -> None:
+    def _charge(self, queue: _DeploymentQueue, size_bytes: int) -> None:
         part, turn = queue.rank()
         if part == len(queue.share):
             self._turn = turn
@@ -239,13 +245,13 @@ class Outbox:
         for each in self._queues.values():
             each.earn(size_bytes)
 
-    def _count_in(self, queue: _Queue, item: Batch | Message, sign: int) -> None:
+    def _count_in(self, queue: _DeploymentQueue, item: PacketBatch | Message, sign: int) -> None:
         """An item has joined a queue, or with a `sign` of -1 has left it."""
         size_bytes = sign * (charged_bytes(item) + _ITEM_BYTES)
         queue.size_bytes += size_bytes
         self.size_bytes += size_bytes
         self._count += sign
-        if isinstance(item, Batch):
+        if isinstance(item, PacketBatch):
             queue.packet_bytes += sign * len(item.records)
             self.packet_bytes += sign * len(item.records)
             self._pieces_by_tag[item.place[0]] += sign

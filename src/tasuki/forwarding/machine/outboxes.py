@@ -4,14 +4,14 @@ import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple, Protocol
 
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, LinkOutbox, LinkShare, PacketBatch
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, PIECE_BYTES, PIECE_S, Loop
 
 NO_GENERATION = 0
 
 
-class Sender(NamedTuple):
+class SendingGeneration(NamedTuple):
     """One generation's entries on a node. `reserved_bytes_per_s` has, by link, its demand and its backups."""
 
     generation: int
@@ -29,11 +29,11 @@ class Outboxes(Protocol):
 
     def set_speed(self, link: int, bytes_per_s: float, /) -> None: ...
 
-    def add_sender(self, sender: Sender, /) -> None: ...
+    def add_sender(self, sender: SendingGeneration, /) -> None: ...
 
     def remove_sender(self, generation: int, /) -> None: ...
 
-    def put_packets(self, link: int, batch: Batch, /) -> None:
+    def put_packets(self, link: int, batch: PacketBatch, /) -> None:
         """Queues each packet for the deployment of the entry that it has left."""
 
     def put_message(self, link: int, deployment: str, generation: int, message: Message, /) -> None: ...
@@ -45,10 +45,10 @@ class Outboxes(Protocol):
     def sizes_bytes(self, link: int, /) -> dict[str, int]:
         """Returns how much waits, for each deployment that has anything."""
 
-    def shed(self, link: int, keep_bytes: float, /) -> list[Batch]:
+    def shed(self, link: int, keep_bytes: float, /) -> list[PacketBatch]:
         """Removes the longest queues' newest pieces until the rest fit, and returns them."""
 
-    def take_pieces(self, link: int, /) -> list[Batch]:
+    def take_pieces(self, link: int, /) -> list[PacketBatch]:
         """Empties an outbox. Its messages are lost."""
 
 
@@ -56,21 +56,21 @@ class PlainOutboxes:
     """`Outboxes` in Python, for a machine that runs with no datapath. Its caller must `take` what waits."""
 
     def __init__(self, loop: Loop) -> None:
-        self.waiting: dict[int, Outbox] = {}
+        self.waiting: dict[int, LinkOutbox] = {}
         self._loop = loop
         self._bytes_per_s: dict[int, float] = {}
-        self._senders: dict[int, Sender] = {}
+        self._senders: dict[int, SendingGeneration] = {}
 
     def set_speed(self, link: int, bytes_per_s: float, /) -> None:
         self._bytes_per_s[link] = bytes_per_s
 
-    def add_sender(self, sender: Sender, /) -> None:
+    def add_sender(self, sender: SendingGeneration, /) -> None:
         self._senders[sender.generation] = sender
 
     def remove_sender(self, generation: int, /) -> None:
         del self._senders[generation]
 
-    def put_packets(self, link: int, batch: Batch, /) -> None:
+    def put_packets(self, link: int, batch: PacketBatch, /) -> None:
         in_time_bytes = self._bytes_per_s.get(link, math.inf) * PIECE_S
         for piece in batch.pieces(
             self._loop, round(min(max(in_time_bytes, PIECE_BYTES), LARGEST_PIECE_BYTES))
@@ -91,27 +91,31 @@ class PlainOutboxes:
     def sizes_bytes(self, link: int, /) -> dict[str, int]:
         return self.waiting[link].sizes_bytes() if link in self.waiting else {}
 
-    def take(self, link: int, packet_credit_bytes: float, link_credit_bytes: float) -> list[Batch | Message]:
-        """Returns what to send now, with markers. See `Outbox.take`."""
+    def take(
+        self, link: int, packet_credit_bytes: float, link_credit_bytes: float
+    ) -> list[PacketBatch | Message]:
+        """Returns what to send now, with markers. See `LinkOutbox.take`."""
         if (outbox := self.waiting.get(link)) is None:
             return []
         items = outbox.take(packet_credit_bytes, link_credit_bytes)
         for index, item in enumerate(items):
-            if isinstance(item, Batch):
-                items[index] = Batch(self._loop.with_markers(link, *item), item.origins)
+            if isinstance(item, PacketBatch):
+                items[index] = PacketBatch(self._loop.with_markers(link, *item), item.origins)
         if not outbox:
             del self.waiting[link]
         return items
 
-    def shed(self, link: int, keep_bytes: float, /) -> list[Batch]:
+    def shed(self, link: int, keep_bytes: float, /) -> list[PacketBatch]:
         return self.waiting[link].shed(keep_bytes) if link in self.waiting else []
 
-    def take_pieces(self, link: int, /) -> list[Batch]:
+    def take_pieces(self, link: int, /) -> list[PacketBatch]:
         return list(self.waiting.pop(link).pieces()) if link in self.waiting else []
 
-    def _put(self, link: int, deployment: str, item: Batch | Message, sender: Sender | None) -> None:
+    def _put(
+        self, link: int, deployment: str, item: PacketBatch | Message, sender: SendingGeneration | None
+    ) -> None:
         if (outbox := self.waiting.get(link)) is None:
-            outbox = self.waiting[link] = Outbox()
+            outbox = self.waiting[link] = LinkOutbox()
         reserved = sender.reserved_bytes_per_s.get(link) if sender else None
-        share = Share(*(part / self._bytes_per_s[link] for part in reserved)) if reserved else NO_SHARE
+        share = LinkShare(*(part / self._bytes_per_s[link] for part in reserved)) if reserved else NO_SHARE
         outbox.put(deployment, item, share)

@@ -6,14 +6,14 @@ doubts. The node pings each until it is answered, and from then on watches its s
 
 from collections.abc import Collection
 
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.messages import Ping
 
 
 class Probes:
     """`outcomes` says of a neighbour that it has answered on the present session, or that a ping was lost."""
 
-    def __init__(self, traffic: Traffic) -> None:
+    def __init__(self, traffic: NodeTraffic) -> None:
         self.neighbours: frozenset[str] = frozenset()
         self.outcomes: dict[str, bool] = {}
         self._traffic = traffic

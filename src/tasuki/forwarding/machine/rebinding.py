@@ -25,10 +25,10 @@ A switch that has left for a planned outage *suspends* its links, and returns th
 from collections import defaultdict
 from collections.abc import Mapping
 
-from tasuki.forwarding.entries import Hop
+from tasuki.forwarding.entries import NextHop
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.generation import Generation, Recovery
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.messages import (
     Close,
     Commit,
@@ -44,7 +44,7 @@ from tasuki.forwarding.messages import (
 
 
 class Rebinding:
-    def __init__(self, traffic: Traffic, closing: Closing, commits: Mapping[str, Commit]) -> None:
+    def __init__(self, traffic: NodeTraffic, closing: Closing, commits: Mapping[str, Commit]) -> None:
         """`commits` has the newest that the node knows, by deployment."""
         self._traffic = traffic
         self._closing = closing
@@ -52,7 +52,7 @@ class Rebinding:
         self.void_promises: defaultdict[str, set[int]] = defaultdict(set)
         """By neighbour, the removed generations whose promises on this session it has not answered."""
 
-    def lose(self, generation: Generation, neighbour: str) -> None:
+    def lose(self, generation: NodeGeneration, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
         # The neighbour repeats the refusals that stand, ahead of its next `Rebind`.
         generation.refused = {hop: word for hop, word in generation.refused.items() if hop.node != neighbour}
@@ -75,20 +75,20 @@ class Rebinding:
             generation.take_down(neighbour)
             self._refresh(generation)
 
-    def give_up(self, generation: Generation, neighbour: str) -> None:
+    def give_up(self, generation: NodeGeneration, neighbour: str) -> None:
         """Closes a neighbour's edges for good."""
         self._stop_awaiting(generation, neighbour)
         generation.give_up(neighbour)
         self._refresh(generation)
 
-    def supersede(self, generation: Generation) -> None:
+    def supersede(self, generation: NodeGeneration) -> None:
         """Gives up every lost neighbour, except any that owes the answer to a promise or a suspension."""
         generation.superseded = True
         for neighbour, recovery in list(generation.recovering.items()):
             if recovery not in (Recovery.PROMISED, Recovery.SUSPENDING):
                 self.give_up(generation, neighbour)
 
-    def recall(self, generation: Generation) -> None:
+    def recall(self, generation: NodeGeneration) -> None:
         """Asks each lost neighbour whether it still holds the generation, unless that is being asked.
 
         An invited endpoint waits to be asked, since a switch may not have installed the generation yet.
@@ -104,7 +104,7 @@ class Rebinding:
                 continue
             generation.recovering[neighbour] = Recovery.RECALLED
 
-    def receive(self, neighbour: str, generation: Generation, message: Recall | Invite | Rebind) -> None:
+    def receive(self, neighbour: str, generation: NodeGeneration, message: Recall | Invite | Rebind) -> None:
         """Takes the next step with a neighbour whose edges are down or closed."""
         if neighbour not in generation.recovering:
             self._traffic.send(neighbour, Unbind(generation.number))
@@ -121,12 +121,14 @@ class Rebinding:
         if isinstance(message, Rebind):
             self._restore(generation, neighbour, message)
 
-    def suspend(self, generation: Generation, neighbour: str) -> None:
+    def suspend(self, generation: NodeGeneration, neighbour: str) -> None:
         self._traffic.send(neighbour, Suspend(generation.number))
         generation.suspend(neighbour, Recovery.SUSPENDING)
         self._refresh(generation)
 
-    def hear_of_suspension(self, neighbour: str, generation: Generation, word: Suspend | Suspended) -> None:
+    def hear_of_suspension(
+        self, neighbour: str, generation: NodeGeneration, word: Suspend | Suspended
+    ) -> None:
         """Two switches may suspend each other at once. Each then answers, and awaits the other's answer."""
         recovery = generation.recovering.get(neighbour)
         if (recovery is Recovery.SUSPENDING) != isinstance(word, Suspended):
@@ -141,15 +143,15 @@ class Rebinding:
         if isinstance(word, Suspended):
             self.recall(generation)
 
-    def hear_leave(self, generation: Generation, neighbour: str, leave: Leave) -> None:
+    def hear_leave(self, generation: NodeGeneration, neighbour: str, leave: Leave) -> None:
         self._traffic.sort_output()
-        generation.note_leave(Hop(neighbour, leave.entry), leave.serial)
+        generation.note_leave(NextHop(neighbour, leave.entry), leave.serial)
         self._reroute(generation)
 
-    def hear_refusal(self, generation: Generation, neighbour: str, refusal: Refuse) -> None:
+    def hear_refusal(self, generation: NodeGeneration, neighbour: str, refusal: Refuse) -> None:
         """Sends no packets to a hop while it refuses them. Its edge stays open, and closes as any other."""
         self._traffic.sort_output()
-        hop = Hop(neighbour, refusal.entry)
+        hop = NextHop(neighbour, refusal.entry)
         if refusal.stands:
             generation.refused[hop] = refusal
         else:
@@ -157,7 +159,7 @@ class Rebinding:
         self._refresh(generation)
         self.lift_refusals(generation)
 
-    def lift_refusals(self, generation: Generation) -> None:
+    def lift_refusals(self, generation: NodeGeneration) -> None:
         """Lets a superseded generation's packets go on to an owner that only awaits a receipt.
 
         A superseded entry never takes its refusal back. Packets that no later generation resumes yet would
@@ -170,7 +172,7 @@ class Rebinding:
                 del generation.refused[hop]
             self._refresh(generation)
 
-    def _promise(self, generation: Generation, neighbour: str) -> None:
+    def _promise(self, generation: NodeGeneration, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
         if commit := self._commits.get(generation.routes.deployment):
             self._traffic.send(neighbour, commit)
@@ -184,7 +186,7 @@ class Rebinding:
         generation.await_answers_from(neighbour)
         self._closing.examine(vertex for vertex in generation.vertices if vertex.is_leaving)
 
-    def _restore(self, generation: Generation, neighbour: str, rebind: Rebind) -> None:
+    def _restore(self, generation: NodeGeneration, neighbour: str, rebind: Rebind) -> None:
         self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, generation.net_sent[neighbour] + rebind.net_sent):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
@@ -193,19 +195,19 @@ class Rebinding:
         self._closing.deliveries.repeat(generation.routes.deployment, neighbour)
         self._refresh(generation)
 
-    def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:
+    def _stop_awaiting(self, generation: NodeGeneration, neighbour: str) -> None:
         """A generation need wait only for the outcome of its first invitation, whatever that is."""
         if neighbour in generation.unjoined and neighbour in generation.unbound:
             generation.unbound.remove(neighbour)
             self._closing.changed = True
 
-    def _refresh(self, generation: Generation) -> None:
+    def _refresh(self, generation: NodeGeneration) -> None:
         """Takes in a change of a neighbour's edges, which the leader may need to know of."""
         self._reroute(generation)
         self._closing.deliveries.review()
         self._closing.changed = True
 
-    def _reroute(self, generation: Generation) -> None:
+    def _reroute(self, generation: NodeGeneration) -> None:
         """Brings the packet loop's rules up to date, and has every entry examined."""
         self._closing.account()  # A group's hop depends on where it has sent packets.
         for vertex in generation.vertices:

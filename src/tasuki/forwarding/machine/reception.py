@@ -1,6 +1,6 @@
 """Hands each message from a neighbour to the part of the machine that it is for."""
 
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.lifecycle import Lifecycle
 from tasuki.forwarding.messages import (
     BarrierReply,
@@ -78,7 +78,7 @@ class Reception(Lifecycle):
         elif isinstance(message, Recall | Invite | Rebind):
             self._traffic.send(neighbour, Unbind(message.generation, self._newest_held < message.generation))
 
-    def _receive_from_lost(self, neighbour: str, generation: Generation, message: Message) -> None:
+    def _receive_from_lost(self, neighbour: str, generation: NodeGeneration, message: Message) -> None:
         if isinstance(message, Recall | Invite | Rebind):
             self._rebinding.receive(neighbour, generation, message)
         elif isinstance(message, Bind):
@@ -90,7 +90,7 @@ class Reception(Lifecycle):
                 self._dead_ends.give_up(generation, neighbour)
         self._awaited = None
 
-    def _receive_from_live(self, neighbour: str, generation: Generation, message: EdgeMessage) -> None:
+    def _receive_from_live(self, neighbour: str, generation: NodeGeneration, message: EdgeMessage) -> None:
         if isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
         elif isinstance(message, InBand):
@@ -109,7 +109,7 @@ class Reception(Lifecycle):
             self._receive_about(neighbour, generation, message)
 
     def _receive_about(
-        self, neighbour: str, generation: Generation, message: Bind | Unbind | Confirm
+        self, neighbour: str, generation: NodeGeneration, message: Bind | Unbind | Confirm
     ) -> None:
         phase = generation.phase
         if isinstance(message, Bind):

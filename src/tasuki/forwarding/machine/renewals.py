@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable, Iterator
 
 from tasuki.forwarding.entries import Ingress
 from tasuki.forwarding.leases import WHOLE_PROBE, PortLeases
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.lease_probes import pass_on
-from tasuki.forwarding.machine.traffic import NoRoute, Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic, NoRoute
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import LeaseProbe, LeaseReply
 
@@ -23,7 +23,7 @@ class Renewals:
 
     def __init__(
         self,
-        traffic: Traffic,
+        traffic: NodeTraffic,
         clock: Callable[[], float] | None,
         examine: Callable[[Iterable[Vertex]], None],
         *,
@@ -37,13 +37,13 @@ class Renewals:
     def needs_tick(self) -> bool:
         return any(leases.is_busy or leases.denied for _, leases in self._left_to_the_machine())
 
-    def add(self, generation: Generation) -> None:
+    def add(self, generation: NodeGeneration) -> None:
         for vertex in generation.vertices:
             if self._clock and isinstance(action := vertex.entry.action, Ingress):
                 lanes = max(len(action.shares), len(vertex.entry.groups))
                 self._ports[vertex] = vertex.leases = PortLeases(lanes, self._clock)
 
-    def remove(self, generation: Generation) -> None:
+    def remove(self, generation: NodeGeneration) -> None:
         for vertex in generation.vertices:
             self._ports.pop(vertex, None)
 
@@ -69,7 +69,7 @@ class Renewals:
                 leases.denied.clear()  # The next packet is no news for the leader.
                 traffic.open(entrance)
 
-    def hear(self, generation: Generation, reply: LeaseReply) -> bool:
+    def hear(self, generation: NodeGeneration, reply: LeaseReply) -> bool:
         """Says whether the leader has something to learn."""
         traffic, group = self._traffic, reply.group
         entrance = traffic.vertices.get(reply.ingress_tag)

@@ -4,11 +4,11 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.custody import Copies, Custody
+from tasuki.forwarding.machine.custody import Custody, RegisterCopies
 from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.messages import (
     Commit,
     StreamMessage,
@@ -33,7 +33,7 @@ class Invited:
 class Sessions(Inspection):
     """The part of `NodeMachine` that the links drive."""
 
-    def __init__(self, name: str, traffic: Traffic, copies: Copies, custody: Custody) -> None:
+    def __init__(self, name: str, traffic: NodeTraffic, copies: RegisterCopies, custody: Custody) -> None:
         super().__init__(name, traffic, copies, custody)
         self._committed: dict[str, Commit] = {}
         # By neighbour, the generations that it has bound before this node, with their messages since.

@@ -6,12 +6,12 @@ overtaken. So a stream's relay passes on that its source is silent. The arbiter 
 """
 
 from tasuki.forwarding.entries import Forward, Import, Purpose
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import Silence
 
 
-def review_stream(stream: Vertex, traffic: Traffic) -> None:
+def review_stream(stream: Vertex, traffic: NodeTraffic) -> None:
     """Has a stream's relay tell its next hop of any change. No word outlasts the session that carried it."""
     if not stream.generation.dead.isdisjoint(stream.entry.sources):
         stream.has_heard_of_silence = False
@@ -24,7 +24,7 @@ def review_stream(stream: Vertex, traffic: Traffic) -> None:
             traffic.send(hop.node, Silence(stream.generation.number, hop.entry, stands))
 
 
-def is_cut_off(standby: Vertex, traffic: Traffic) -> bool:
+def is_cut_off(standby: Vertex, traffic: NodeTraffic) -> bool:
     """Says whether a standby needs a vote to run, and each stream that may bring one is silent."""
     if standby.duty is not Duty.HOLD or standby.gate is None:
         return False
@@ -38,7 +38,7 @@ def _joins_the_holders_of(standby: Vertex, other: Vertex) -> bool:
     return is_from_the_owner and other.registers == standby.registers
 
 
-def _is_silent(stream: Vertex, traffic: Traffic) -> bool:
+def _is_silent(stream: Vertex, traffic: NodeTraffic) -> bool:
     suspects, failed = traffic.links.suspects, stream.generation.failed
     return stream.has_heard_of_silence or any(
         each in suspects or each in failed for each in stream.entry.sources

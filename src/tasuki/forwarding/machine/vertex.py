@@ -13,29 +13,29 @@ from tasuki.forwarding.entries import (
     UNRUN,
     Action,
     Deliver,
-    Entry,
     Export,
     Forward,
-    Hop,
     Import,
     Ingress,
+    NextHop,
     Register,
     Resume,
+    RouteEntry,
     Run,
 )
 from tasuki.forwarding.leases import PortLeases
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.marks import Lanes
 from tasuki.forwarding.messages import Refuse
 from tasuki.forwarding.node import NodeRoutes
-from tasuki.forwarding.packets import NO_TAG, Runner
+from tasuki.forwarding.packets import NO_TAG, SegmentRunner
 from tasuki.forwarding.terms import Stamp
 
 if TYPE_CHECKING:
-    from tasuki.forwarding.machine.generation import Generation
+    from tasuki.forwarding.machine.generation import NodeGeneration
 
 _NONE: frozenset[Any] = frozenset()
-_NO_FLUSHES: Mapping[Hop, int] = {}
+_NO_FLUSHES: Mapping[NextHop, int] = {}
 
 
 class Digests(Protocol):
@@ -60,14 +60,14 @@ class Duty(enum.Enum):
 
 
 @dataclass(slots=True)
-class Lot:
+class GateLot:
     """What has come to a gate before the export with this stamp. `on_outcome` is a controller's.
 
     Its `followers` are barriers, which go on once it has gone.
     """
 
     stamp: Stamp
-    pieces: list[Batch]
+    pieces: list[PacketBatch]
     digests: Sequence[tuple[Digests, range]]
     exported_bytes: int
     on_outcome: Callable[[bool], None] | None
@@ -85,8 +85,8 @@ class Gate:
 
     runs: list["Vertex"]
     bytes_per_s: float = math.inf
-    unstamped: list[Batch] = field(default_factory=list)
-    lots: deque[Lot] = field(default_factory=deque)
+    unstamped: list[PacketBatch] = field(default_factory=list)
+    lots: deque[GateLot] = field(default_factory=deque)
     is_overdue: bool = False
     is_slow: bool = False
     lag_ticks: int = 0
@@ -167,7 +167,7 @@ class Vertex:
         "was_vacated",
     )
 
-    def __init__(self, generation: "Generation", entry: Entry, index: int, tag: int) -> None:
+    def __init__(self, generation: "NodeGeneration", entry: RouteEntry, index: int, tag: int) -> None:
         self.generation = generation
         self.entry = entry
         self.index = index
@@ -176,17 +176,17 @@ class Vertex:
         self.registers = _registers_of(action, generation.routes)
         self.duty = Duty.RUN
         self.sources = list(entry.sources)
-        self.runner: Runner | None = None
+        self.runner: SegmentRunner | None = None
         self.holder = NO_TAG
         self.gate: Gate | None = None
         self.gated_packets = 0
         self.holding = False
         self.is_unsorted = isinstance(action, Run) and action.is_resumed
         self.deferred_from_s: float | None = None
-        self.held: deque[Batch] = deque()
+        self.held: deque[PacketBatch] = deque()
         self.has_backlog = False
         self.leases: PortLeases | None = None
-        self.hops_in_use: dict[int, Hop] = {}
+        self.hops_in_use: dict[int, NextHop] = {}
         self.moving: frozenset[int] = _NONE
         self.displaced: frozenset[int] = _NONE
         self.is_leaving = self.is_vacated = self.was_vacated = False
@@ -198,7 +198,7 @@ class Vertex:
         self.is_a_dead_end = self.is_held_back = self.is_handed_on = False
         self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
-        self.flushes: Mapping[Hop, int] = _NO_FLUSHES
+        self.flushes: Mapping[NextHop, int] = _NO_FLUSHES
         self.flushed_for = 0
         self.waited_s = 0.0
         self.closed = False
@@ -311,7 +311,7 @@ class Vertex:
             return False
         return self.leases is None or not self.has_input or self.leases.holds(group)
 
-    def next_hop(self, group: int) -> Hop | None:
+    def next_hop(self, group: int) -> NextHop | None:
         """The first of its `ways`, unless that refuses. A backup's packets would overtake earlier ones there.
 
         A soft refusal counts only if some other hop does not refuse, since waiting would otherwise save no
@@ -335,7 +335,7 @@ class Vertex:
             return live[0]
         return willing[0] if refusal.has_a_twin else None
 
-    def ways(self, group: int) -> list[Hop]:
+    def ways(self, group: int) -> list[NextHop]:
         """A group's live hops that are not leaving, or as a last resort one that is, and is not vacated."""
         generation = self.generation
         live = list(filter(self.is_live, self.entry.groups.get(group, ())))
@@ -349,7 +349,7 @@ class Vertex:
             return staying if staying and used in generation.refused else [used]
         return staying or last_resorts[:1]
 
-    def kept_backup(self, group: int) -> Hop | None:
+    def kept_backup(self, group: int) -> NextHop | None:
         """The backup that a failure has left an ordered group on, if it lives and so does a better hop."""
         is_keeping = group in self.ordered_groups and group not in self.displaced
         kept = self.hops_in_use.get(group) if is_keeping else None
@@ -365,17 +365,17 @@ class Vertex:
         kind = self.has_softened, has_a_twin, self.refuses_for_a_receipt
         return Refuse(generation.number, self.index, self.has_refused, *kind)
 
-    def hops(self) -> list[Hop]:
+    def hops(self) -> list[NextHop]:
         """Each distinct hop of every group, once."""
         return list(dict.fromkeys(hop for group in self.entry.groups.values() for hop in group))
 
     def neighbours(self) -> tuple[str, ...]:
         return (*self.entry.sources, *(hop.node for hop in self.hops()))
 
-    def live_hops(self) -> list[Hop]:
+    def live_hops(self) -> list[NextHop]:
         return list(filter(self.is_live, self.hops()))
 
-    def ways_to_switches(self, endpoints: Container[str]) -> list[Hop]:
+    def ways_to_switches(self, endpoints: Container[str]) -> list[NextHop]:
         """One live hop for each switch that it may send to."""
         return list({hop.node: hop for hop in self.live_hops() if hop.node not in endpoints}.values())
 
@@ -397,6 +397,6 @@ class Vertex:
         """Whether none of its groups would send a packet on, or drop it."""
         return not any(map(self._takes_packets, self.entry.groups))
 
-    def is_live(self, hop: Hop) -> bool:
+    def is_live(self, hop: NextHop) -> bool:
         """Whether this entry may send to a hop now."""
         return hop.node not in self.generation.dead

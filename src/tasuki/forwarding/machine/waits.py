@@ -19,8 +19,8 @@ link costs no packet. The time-out decides only how many are lost: `marks.py` ke
 
 from typing import cast
 
-from tasuki.forwarding.entries import UNRUN, Hop, Run
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.entries import UNRUN, NextHop, Run
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.traffic import NoRoute
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 
@@ -37,7 +37,7 @@ class Waits:
         self._held_pieces: dict[Vertex, int] = {}
         self._backup_ticks_left: dict[Vertex, int] = {}
 
-    def wake(self, generation: Generation) -> None:
+    def wake(self, generation: NodeGeneration) -> None:
         for vertex in generation.vertices:
             action = vertex.entry.action
             if isinstance(action, Run) and action.is_resumed:
@@ -94,7 +94,7 @@ class Waits:
         else:
             self._backup_ticks_left.pop(vertex, None)
 
-    def leave_backups(self) -> dict[Vertex, list[Hop]]:
+    def leave_backups(self) -> dict[Vertex, list[NextHop]]:
         """To be called at each tick. Returns the backups that entries have given up. They need new rules."""
         self._backup_ticks_left = {vertex: left - 1 for vertex, left in self._backup_ticks_left.items()}
         impatient = [vertex for vertex, left in self._backup_ticks_left.items() if not left]

@@ -18,7 +18,7 @@ class _Node:
     ports: list[int]
 
 
-class Copies:
+class ReplicationCommands:
     def __init__(self) -> None:
         self._nodes: Handles[_Node] = Handles("node")
         self._groups: dict[int, list[_Node]] = {}

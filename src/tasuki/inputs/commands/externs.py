@@ -6,15 +6,15 @@ from typing import Any
 from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.inputs.commands.handles import decimal
-from tasuki.inputs.commands.tables import Tables
+from tasuki.inputs.commands.tables import TableCommands
 from tasuki.p4.faults import full_name, read_number, shown
 from tasuki.p4.settings import CrcEntry
 
 _MICROSECONDS = 1_000_000
 
 
-class Externs:
-    def __init__(self, program: p4.Program, document: bytes, tables: Tables) -> None:
+class ExternCommands:
+    def __init__(self, program: p4.Program, document: bytes, tables: TableCommands) -> None:
         self._program, self._declared, self._tables = program, p4.load_externs(document), tables
         self._registers = {name: each for name, each in program.arrays.items() if each.kind == "register"}
         self._cells: dict[str, dict[int, str]] = {}

@@ -10,11 +10,11 @@ import msgspec
 
 from tasuki import p4
 from tasuki.errors import InputError
-from tasuki.inputs.commands.copies import Copies
-from tasuki.inputs.commands.externs import Externs
-from tasuki.inputs.commands.tables import Tables
+from tasuki.inputs.commands.copies import ReplicationCommands
+from tasuki.inputs.commands.externs import ExternCommands
+from tasuki.inputs.commands.tables import TableCommands
 from tasuki.json_text import as_utf8
-from tasuki.p4.faults import Place, unknown
+from tasuki.p4.faults import ErrorContext, unknown
 
 _COMMENT = re.compile(r"(^|\s)(#|//).*")
 _COMMAND = re.compile(r"(table|act_prof|mc|mirroring|register|meter|pvs|set)_\w+")
@@ -47,12 +47,12 @@ _OLDER_NAMES = {
 _TAKE_AWAY = re.compile(r"reset_state|table_(clear|(indirect_)?reset_default)")
 
 
-class _Switch:
+class _SimpleSwitch:
     """What a simple_switch holds after the commands so far."""
 
     def __init__(self, program: p4.Program, document: bytes) -> None:
-        self._tables = Tables(program, document)
-        self._parts = self._tables, Copies(), Externs(program, document, self._tables)
+        self._tables = TableCommands(program, document)
+        self._parts = self._tables, ReplicationCommands(), ExternCommands(program, document, self._tables)
         self._commands: dict[str, tuple[Callable[..., None], inspect.Signature]] = {
             name: (method, inspect.signature(method))
             for part in self._parts
@@ -93,14 +93,14 @@ def are_commands(text: bytes, file: Path) -> bool:
 def entries_from_commands(text: bytes, program: bytes, what: str) -> Mapping[str, Any]:
     """Return an entries file. `program` is p4c's JSON, and `what` names the text in errors."""
     loaded = p4.load_program(program)
-    switch = _Switch(loaded, program)
+    switch = _SimpleSwitch(loaded, program)
     for number, name, words in _lines(text):
-        with Place(f"{what}: line {number}: {name[:100]}"):
+        with ErrorContext(f"{what}: line {number}: {name[:100]}"):
             if name == "reset_state":
-                switch = _Switch(loaded, program)
+                switch = _SimpleSwitch(loaded, program)
             elif not _CHANGES_NOTHING.fullmatch(name):
                 switch.carry_out(name, words)
-    with Place(what):
+    with ErrorContext(what):
         return switch.entries()
 
 

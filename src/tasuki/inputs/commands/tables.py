@@ -10,7 +10,7 @@ from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.inputs.commands.handles import Handles, decimal
 from tasuki.p4.bmv2.profiles import profiles_by_json_name
-from tasuki.p4.faults import Place, decode, full_name, read_number, shown
+from tasuki.p4.faults import ErrorContext, decode, full_name, read_number, shown
 from tasuki.p4.limits import MAX_SIZE
 from tasuki.p4.signatures import KeySignature
 
@@ -26,16 +26,16 @@ class _DeclaredTable(msgspec.Struct):
     entries: list[msgspec.Raw] = []
 
 
-class _Pipeline(msgspec.Struct):
+class _PipelineTables(msgspec.Struct):
     tables: list[_DeclaredTable] = []
 
 
-class _Program(msgspec.Struct):
-    pipelines: list[_Pipeline] = []
+class _ProgramPipelines(msgspec.Struct):
+    pipelines: list[_PipelineTables] = []
 
 
 @dataclass(eq=False, slots=True)
-class Row:
+class CommandRow:
     """`keys` are those of an entries file, but for the action. `calls` may be a group, which others share."""
 
     keys: dict[str, Any]
@@ -48,22 +48,22 @@ class Row:
 
 
 @dataclass(slots=True)
-class _Profile:
+class _ProfileContents:
     actions: Mapping[str, Sequence[p4.Parameter]]
     members: Handles[Call] = field(default_factory=lambda: Handles("member"))
     groups: Handles[list[Call]] = field(default_factory=lambda: Handles("group"))
 
 
-class _Table:
+class _TableContents:
     """The program's own entries have its first handles."""
 
     def __init__(self, signature: p4.TableSignature, declared_rows: int) -> None:
         self.signature, self.declared_rows = signature, declared_rows
-        self.default: Row | None = None
+        self.default: CommandRow | None = None
         self.keys_of_new_rows: dict[str, Any] = {}
-        self.rows: Handles[Row] = Handles("row", first=declared_rows, counts_reuses=True)
+        self.rows: Handles[CommandRow] = Handles("row", first=declared_rows, counts_reuses=True)
         self._reader = p4.RowReader(signature)
-        self._by_key: dict[object, Row] = {}
+        self._by_key: dict[object, CommandRow] = {}
 
     def add(self, match_words: Sequence[str], priority: int, calls: list[Call]) -> None:
         """simple_switch rejects a second row with the same key. If it is the same row, nothing is lost."""
@@ -72,7 +72,7 @@ class _Table:
             names = ", ".join(key.name for key in keys) or "none"
             raise InputError(f"{len(match_words)} keys are given, and the table's are: {names}")
         match = {key.name: _match(word, key) for key, word in zip(keys, match_words, strict=True)}
-        row = Row({"table": self.signature.name, "match": match, **self.keys_of_new_rows}, calls)
+        row = CommandRow({"table": self.signature.name, "match": match, **self.keys_of_new_rows}, calls)
         if self.signature.has_priorities:
             row.keys["priority"] = priority
         earlier = self._by_key.setdefault(self._key_of(row), row)
@@ -84,7 +84,7 @@ class _Table:
     def delete(self, handle: str) -> None:
         del self._by_key[self._key_of(self.rows.remove(handle))]
 
-    def _key_of(self, row: Row) -> object:
+    def _key_of(self, row: CommandRow) -> object:
         return self._reader.match(p4.WrittenRow("", row.keys["match"])), row.keys.get("priority")
 
     def take_apart(self, words: Sequence[str]) -> tuple[Sequence[str], Sequence[str], int]:
@@ -95,7 +95,7 @@ class _Table:
         """
         priority = 0
         if self.signature.has_priorities:
-            with Place("the row must end in its priority"):
+            with ErrorContext("the row must end in its priority"):
                 priority = MAX_SIZE - decimal(words[-1] if words else "", bits=MAX_SIZE.bit_length())
             words = words[:-1]
         at = words.index(_ARROW) if _ARROW in words else len(words)
@@ -104,39 +104,43 @@ class _Table:
         return words[:at], words[at + 1 :], priority
 
     def set_default(self, calls: list[Call]) -> None:
-        self.default = Row({"table": self.signature.name, "default_action": True}, calls)
+        self.default = CommandRow({"table": self.signature.name, "default_action": True}, calls)
 
 
-class Tables:
+class TableCommands:
     def __init__(self, program: p4.Program, document: bytes) -> None:
         declared = {
-            t.name: len(t.entries) for each in decode(document, _Program).pipelines for t in each.tables
+            t.name: len(t.entries)
+            for each in decode(document, _ProgramPipelines).pipelines
+            for t in each.tables
         }
         self._tables = {
-            name: _Table(p4.signature_of(table, program), declared[name])
+            name: _TableContents(p4.signature_of(table, program), declared[name])
             for name, table in program.tables().items()
             if name in declared
         }
-        self._profiles: dict[str, _Profile] = {}
-        self._profiles_by_table: dict[str, _Profile] = {}
+        self._profiles: dict[str, _ProfileContents] = {}
+        self._profiles_by_table: dict[str, _ProfileContents] = {}
         for json_name, each in profiles_by_json_name(document).items():
             users = [self._tables[name].signature for name in each.tables if name in self._tables]
-            profile = _Profile({name: given for table in users for name, given in table.actions.items()})
+            profile = _ProfileContents(
+                {name: given for table in users for name, given in table.actions.items()}
+            )
             self._profiles[json_name] = profile
             self._profiles_by_table |= dict.fromkeys(each.tables, profile)
 
-    def _table(self, name: str) -> _Table:
+    def _table(self, name: str) -> _TableContents:
         return self._tables[full_name(name, self._tables, "table")]
 
-    def _profile(self, name: str) -> _Profile:
+    def _profile(self, name: str) -> _ProfileContents:
         return self._profiles[full_name(name, self._profiles, "action profile")]
 
-    def _profile_of(self, table: _Table) -> _Profile:
+    def _profile_of(self, table: _TableContents) -> _ProfileContents:
         if table.signature.name not in self._profiles_by_table:
             raise InputError(f"table {shown(table.signature.name)} has no action profile")
         return self._profiles_by_table[table.signature.name]
 
-    def row(self, table: str, handle: str) -> Row:
+    def row(self, table: str, handle: str) -> CommandRow:
         return self._table(table).rows[handle]
 
     def give_all_rows_rates(self, table: str, config: Mapping[str, int]) -> None:
@@ -165,7 +169,7 @@ class Tables:
         found = self._table(table)
         if found.declared_rows:
             raise InputError("the table has entries in the program, which a file cannot take out")
-        self._tables[found.signature.name] = cleared = _Table(found.signature, 0)
+        self._tables[found.signature.name] = cleared = _TableContents(found.signature, 0)
         cleared.default, cleared.keys_of_new_rows = found.default, found.keys_of_new_rows
 
     def table_set_default(self, table: str, action: str, *arguments: str) -> None:
@@ -251,7 +255,7 @@ def _call(actions: Mapping[str, Sequence[p4.Parameter]], action: str, words: Seq
         raise InputError(f"{len(words)} arguments are given, and those of {shown(name)} are: {names}")
     arguments = {}
     for parameter, word in zip(parameters, words, strict=True):
-        with Place("parameter", parameter.name):
+        with ErrorContext("parameter", parameter.name):
             read_number(word, parameter.bits)
         arguments[parameter.name] = word
     return {"action_name": name, "action_params": arguments}
@@ -261,7 +265,7 @@ def _match(word: str, key: KeySignature) -> object:
     if key.kind == "exact":
         return word
     first, separator, second = word.partition(_SEPARATORS[key.kind])
-    with Place("key", key.name):
+    with ErrorContext("key", key.name):
         if not separator:
             raise InputError(f"it is {key.kind}, so {shown(word)} needs {_SEPARATORS[key.kind]!r}")
         if key.kind == "ternary":  # A mask may fill whole bytes.

@@ -13,36 +13,36 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from tasuki.p4.bmv2.schema import Entry, InitialEntries
-from tasuki.p4.faults import Document, Place, decode
+from tasuki.p4.bmv2.schema import EntryJson, InitialEntries
+from tasuki.p4.faults import Document, ErrorContext, decode
 
 _LEADING_ZEROS = re.compile(rb"0x0*")
 
 
-class _Named(Struct):
+class _Preamble(Struct):
     name: str = ""
     id: int = 0
 
 
-class _Table(Struct, rename="camel"):
-    preamble: _Named = msgspec.field(default_factory=_Named)
+class _P4InfoTable(Struct, rename="camel"):
+    preamble: _Preamble = msgspec.field(default_factory=_Preamble)
     size: int = 0
     has_initial_entries: bool = False
     is_const_table: bool = False
 
 
 class _TypeSpec(Struct):
-    struct: _Named = msgspec.field(default_factory=_Named)
+    struct: _Preamble = msgspec.field(default_factory=_Preamble)
     bitstring: dict[str, Any] = {}
 
 
 class _Typed(Struct, rename="camel"):
-    preamble: _Named
+    preamble: _Preamble
     type_spec: _TypeSpec
 
 
 class _Struct(Struct):
-    members: list[_Named] = []
+    members: list[_Preamble] = []
 
 
 class _Types(Struct):
@@ -50,34 +50,34 @@ class _Types(Struct):
 
 
 class _P4Info(Struct, rename="camel"):
-    tables: list[_Table] = []
+    tables: list[_P4InfoTable] = []
     digests: list[_Typed] = []
     registers: list[_Typed] = []
     type_info: _Types = msgspec.field(default_factory=_Types)
 
 
-class _Entry(Struct, rename="camel"):
+class _InitialEntry(Struct, rename="camel"):
     table_id: int = 0
     priority: int = 0
     is_const: bool = False
 
 
 class _Entity(Struct, rename="camel"):
-    table_entry: _Entry = msgspec.field(default_factory=_Entry)
+    table_entry: _InitialEntry = msgspec.field(default_factory=_InitialEntry)
 
 
 class _Update(Struct):
     entity: _Entity
 
 
-class _Write(Struct):
+class _InitialWrite(Struct):
     updates: list[_Update] = []
 
 
 def annotated(program: bytes, p4info: bytes, entries: bytes) -> bytes:
     """Return a program with all that p4c has written of it. Its `entries` are a `WriteRequest` as JSON."""
     info, by_table = msgspec.json.decode(p4info, type=_P4Info, strict=False), defaultdict(list)
-    for update in msgspec.json.decode(entries, type=_Write).updates:
+    for update in msgspec.json.decode(entries, type=_InitialWrite).updates:
         by_table[update.entity.table_entry.table_id].append(update.entity.table_entry)
     initial = {}
     for table in info.tables:
@@ -115,7 +115,7 @@ def with_initial_entries(program: Document, initial: Mapping[str, InitialEntries
     """Return a program in which the `entries` of some tables, by name, are not const."""
     if not initial and isinstance(program, bytes):
         return program
-    with Place("program"):
+    with ErrorContext("program"):
         decode(program, _RawProgram)
     document = _decoded(program if isinstance(program, bytes) else msgspec.json.encode(program))
     for table in _tables(document):
@@ -138,7 +138,7 @@ def with_entries_as_in(program: bytes, earlier: bytes, sizes: Mapping[str, int])
                 known[table["name"]] = _likenesses(table), given
     if not known:
         return program
-    with Place("program"):
+    with ErrorContext("program"):
         decode(program, _RawProgram)
     for table in _tables(document := _decoded(program)):
         if (name := str(table.get("name"))) in known and name in sizes and "initial_entries" not in table:
@@ -186,8 +186,8 @@ def _counts_down(priorities: list[int]) -> bool:
 
 def _likenesses(table: Mapping[str, Any]) -> list[_Likeness]:
     """Describe a table's `entries`, whatever their width, the winner first."""
-    with Place("program"):
-        rows = decode(msgspec.json.encode(table.get("entries", [])), list[Entry])
+    with ErrorContext("program"):
+        rows = decode(msgspec.json.encode(table.get("entries", [])), list[EntryJson])
     return [
         (
             _LEADING_ZEROS.sub(b"0x", msgspec.json.encode(row.match_key)),
@@ -203,5 +203,5 @@ def _tables(document: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
 
 
 def _decoded(program: bytes) -> dict[str, Any]:
-    with Place("program"):
+    with ErrorContext("program"):
         return decode(program, dict[str, Any])

@@ -17,11 +17,11 @@ from tasuki.p4.program import (
     SHARD_MARK,
     ByHit,
     Conditional,
+    ControlFlow,
     Header,
     Key,
     Parameter,
     ParserState,
-    Pipeline,
     Program,
     SelectKey,
     Table,
@@ -32,14 +32,14 @@ _PADDING = "$padding$"
 
 
 def dump_program(program: Program) -> bytes:
-    return msgspec.json.encode(_Writer(program).document())
+    return msgspec.json.encode(_JsonWriter(program).document())
 
 
 def _numbered(items: Iterable[Json]) -> list[Json]:
     return [{"id": number, **item} for number, item in enumerate(items)]
 
 
-class _Writer:
+class _JsonWriter:
     def __init__(self, program: Program) -> None:
         self._program = program
         self._code = CodeWriter(program)
@@ -94,7 +94,7 @@ class _Writer:
             key if isinstance(key, Field) else Field(self._program.stacks[key.stack][0], key.name)
         )
 
-    def _pipeline(self, name: str, pipeline: Pipeline) -> Json:
+    def _pipeline(self, name: str, pipeline: ControlFlow) -> Json:
         nodes = in_program_order(pipeline.start, pipeline.nodes).values()
         tables = [node for node in nodes if isinstance(node, Table)]
         self._tables += tables

@@ -17,7 +17,7 @@ from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import key_bits, read_key
 from tasuki.p4.digests import unnamed_digest
 from tasuki.p4.expressions import Field
-from tasuki.p4.faults import Document, Place, decode, find, read_number
+from tasuki.p4.faults import Document, ErrorContext, decode, find, read_number
 from tasuki.p4.hashes import CUSTOM_CRCS, Crc
 from tasuki.p4.limits import MAX_DIGESTS
 from tasuki.p4.program import Program
@@ -26,26 +26,26 @@ from tasuki.p4.settings import CrcEntry, Member, Settings
 _P4CS_OWN_NAME = re.compile(r"digest|tuple_\d+")
 
 
-class _Pipeline(Struct):
-    action_profiles: list[schema.Profile] = []
+class _ProfilesJson(Struct):
+    action_profiles: list[schema.ProfileJson] = []
 
 
 class _Declarations(Struct):
-    """The part of a `schema.Program` that is needed here, which is far quicker to read."""
+    """The part of a `schema.ProgramJson` that is needed here, which is far quicker to read."""
 
     header_types: list[schema.HeaderType] = []
-    headers: list[schema.Header] = []
-    parsers: list[schema.Parser] = []
-    pipelines: list[_Pipeline] = []
-    meter_arrays: list[schema.Array] = []
-    register_arrays: list[schema.Array] = []
-    calculations: list[schema.Calculation] = []
-    learn_lists: list[schema.LearnList] = []
-    parse_vsets: list[schema.ValueSet] = []
+    headers: list[schema.HeaderJson] = []
+    parsers: list[schema.ParserJson] = []
+    pipelines: list[_ProfilesJson] = []
+    meter_arrays: list[schema.ArrayJson] = []
+    register_arrays: list[schema.ArrayJson] = []
+    calculations: list[schema.CalculationJson] = []
+    learn_lists: list[schema.LearnListJson] = []
+    parse_vsets: list[schema.ValueSetJson] = []
 
 
 @dataclass(frozen=True, slots=True)
-class Externs:
+class ProgramExterns:
     """A program's externs, each by name. `algorithms` has the hash of each calculation and action selector.
 
     `selects` has the keys of the last select that uses each value set, and `selecting` every state with
@@ -53,23 +53,23 @@ class Externs:
     `unnamed_digests` has a second name, by the id of its learn list, for each digest with no named type.
     """
 
-    meters: Mapping[str, schema.Array] = field(default_factory=dict)
-    digests: Mapping[str, schema.LearnList] = field(default_factory=dict)
-    value_sets: Mapping[str, schema.ValueSet] = field(default_factory=dict)
+    meters: Mapping[str, schema.ArrayJson] = field(default_factory=dict)
+    digests: Mapping[str, schema.LearnListJson] = field(default_factory=dict)
+    value_sets: Mapping[str, schema.ValueSetJson] = field(default_factory=dict)
     algorithms: Mapping[str, str] = field(default_factory=dict)
     selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
     register_signs: Mapping[str, bool] = field(default_factory=dict)
-    selecting: Mapping[str, list[schema.State]] = field(default_factory=dict)
+    selecting: Mapping[str, list[schema.StateJson]] = field(default_factory=dict)
     unnamed_digests: Mapping[int, str] = field(default_factory=dict)
 
     @classmethod
-    def of(cls, raw: schema.Program | _Declarations) -> "Externs":
+    def of(cls, raw: schema.ProgramJson | _Declarations) -> "ProgramExterns":
         algorithms = {calculation.name: calculation.algo for calculation in raw.calculations}
         for pipeline in raw.pipelines:
             algorithms |= {
                 each.name: each.selector.algo for each in pipeline.action_profiles if each.selector
             }
-        selecting: dict[str, list[schema.State]] = {}
+        selecting: dict[str, list[schema.StateJson]] = {}
         for state in (
             state for parser in raw.parsers if parser.name == "parser" for state in parser.parse_states
         ):
@@ -155,7 +155,7 @@ class Externs:
         if algorithm not in CUSTOM_CRCS:
             raise InputError(f"{entry.calculation!r} is {algorithm}, and only a custom CRC takes parameters")
         crc = CUSTOM_CRCS[algorithm]
-        with Place("the parameters of", entry.calculation):
+        with ErrorContext("the parameters of", entry.calculation):
             return replace(
                 crc,
                 polynomial=read_number(entry.polynomial, crc.bits),
@@ -166,7 +166,7 @@ class Externs:
             )
 
 
-def _unnamed_digests(raw: schema.Program | _Declarations) -> dict[int, str]:
+def _unnamed_digests(raw: schema.ProgramJson | _Declarations) -> dict[int, str]:
     lists = [each for each in raw.learn_lists if _P4CS_OWN_NAME.fullmatch(each.name)]
     if not lists:
         return {}
@@ -182,6 +182,6 @@ def _unnamed_digests(raw: schema.Program | _Declarations) -> dict[int, str]:
     return {each.id: unnamed_digest(map(bits_of, each.elements)) for each in lists}
 
 
-def load_externs(document: Document) -> Externs:
-    with Place("program"), naming_the_architecture(document):
-        return Externs.of(decode(document, _Declarations))
+def load_externs(document: Document) -> ProgramExterns:
+    with ErrorContext("program"), naming_the_architecture(document):
+        return ProgramExterns.of(decode(document, _Declarations))

@@ -13,7 +13,7 @@ from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.primitives import Body, parameters_of, plain_assignment, read_primitive
 from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.expressions import Const, Expression, Field, Op, fields_in, rewrite
-from tasuki.p4.faults import Place
+from tasuki.p4.faults import ErrorContext
 from tasuki.p4.interpreter.values import apply_operator, stored
 from tasuki.p4.limits import MAX_IF_DEPTH, MAX_UNROLLED_STEPS
 from tasuki.p4.program import STANDARD_METADATA
@@ -40,12 +40,12 @@ def read_body(primitives: Sequence[Operand], scope: Scope) -> Body:
         return _straight_body(primitives, scope)
     steps = []
     for position, primitive in enumerate(primitives):
-        with Place("primitive", position):
+        with ErrorContext("primitive", position):
             steps.append(_step(primitive, position, len(primitives), scope))
     if all(step.test is None and step.next == position + 1 for position, step in enumerate(steps)):
         return tuple(statement for step in steps for statement in step.body)
     if any(step.otherwise <= position for position, step in enumerate(steps)):
-        steps = _Unroller(steps, scope).unrolled()
+        steps = _LoopUnroller(steps, scope).unrolled()
     return _Structurer(steps, scope).between(0, len(steps), 0)
 
 
@@ -58,7 +58,7 @@ def _straight_body(primitives: Sequence[Operand], scope: Scope) -> Body:
             else:
                 body += read_primitive(primitive, scope)
         except InputError:
-            with Place("primitive", position):
+            with ErrorContext("primitive", position):
                 raise
     return tuple(body)
 
@@ -77,7 +77,7 @@ def _step(raw: Operand, position: int, end: int, scope: Scope) -> _Step:
     )
 
 
-class _Unroller:
+class _LoopUnroller:
     """Makes one copy of a step for each value that the loop counters have there.
 
     A counter is a local that a loop's first test reads. Its assignments stay, and only the tests that its

@@ -10,7 +10,7 @@ from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.assertions import rewrite_assertions
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.architectures import naming_the_architecture
-from tasuki.p4.bmv2.externs import Externs
+from tasuki.p4.bmv2.externs import ProgramExterns
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import read_parser
 from tasuki.p4.bmv2.pipelines import PipelineReader
@@ -18,7 +18,7 @@ from tasuki.p4.bmv2.primitives import writable
 from tasuki.p4.bmv2.unnamed import name_direct_counters
 from tasuki.p4.digests import LearnList, ask_for_digest, rewrite_digests
 from tasuki.p4.expressions import VALID, Const, op, valid
-from tasuki.p4.faults import Document, Place, by_name, decode, encoded, find
+from tasuki.p4.faults import Document, ErrorContext, by_name, decode, encoded, find
 from tasuki.p4.limits import MAX_DIGESTS, MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
 from tasuki.p4.metering.rewriting import rewrite_meters
 from tasuki.p4.program import (
@@ -59,7 +59,7 @@ def load_program(
     `LATER_CLONES`. A reserved name that clashes with nothing is refused only in a program that `is_new`.
     """
     settings = read_settings(entries)
-    with Place("program"), naming_the_architecture(document):
+    with ErrorContext("program"), naming_the_architecture(document):
         text = encoded(document)
         read = partial(_read_source, text, settings)
         found = recall("source", text, settings, read, size_bytes=MEMORY_FOR_A_BYTE_OF_CODE * len(text))
@@ -79,9 +79,9 @@ def load_segment(document: Document) -> Program:
 
     Its tables must stay the tables that it was placed with.
     """
-    with Place("program"):
-        raw = decode(document, schema.Program)
-        program, field_lists, _ = _read(raw, Settings(), Externs())
+    with ErrorContext("program"):
+        raw = decode(document, schema.ProgramJson)
+        program, field_lists, _ = _read(raw, Settings(), ProgramExterns())
     if field_lists:
         raise UnsupportedError("a segment cannot clone, resubmit or recirculate by itself")
     firsts = {
@@ -92,23 +92,23 @@ def load_segment(document: Document) -> Program:
     )
 
 
-def _read_source(text: bytes, settings: Settings) -> tuple[_Read, Externs, list[schema.Array]]:
+def _read_source(text: bytes, settings: Settings) -> tuple[_Read, ProgramExterns, list[schema.ArrayJson]]:
     """Also return the program's externs, and its counters as they are declared."""
-    raw = decode(text, schema.Program)
+    raw = decode(text, schema.ProgramJson)
     name_direct_counters(raw.counter_arrays)
-    externs = Externs.of(raw)
+    externs = ProgramExterns.of(raw)
     externs.check(settings)
     return _read(raw, settings, externs), externs, raw.counter_arrays
 
 
-def _read(raw: schema.Program, settings: Settings, externs: Externs) -> _Read:
+def _read(raw: schema.ProgramJson, settings: Settings, externs: ProgramExterns) -> _Read:
     _refuse_unsupported(raw)
     headers = _headers(raw)
     scope = Scope(headers, _stacks(raw, headers), _arrays(raw))
     scope.raw_field_lists = {each.id: each for each in raw.field_lists}
     scope.crcs = {name: externs.crc_for(entry) for name, entry in settings.crcs.items()}
     for calculation in by_name(raw.calculations, "calculation").values():
-        with Place("calculation", calculation.name):
+        with ErrorContext("calculation", calculation.name):
             scope.calculations[calculation.name] = scope.calculation(calculation, calculation.name)
     learn_lists = _learn_lists(raw, scope, settings)
     parser = find(by_name(raw.parsers, "parser"), "parser", "parser")
@@ -131,7 +131,7 @@ def _read(raw: schema.Program, settings: Settings, externs: Externs) -> _Read:
     return program, list(scope.field_lists), learn_lists
 
 
-def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[LearnList]:
+def _learn_lists(raw: schema.ProgramJson, scope: Scope, settings: Settings) -> list[LearnList]:
     """Tell the scope what each call of `digest` becomes.
 
     A call that the compiler wrote is a `Learn` already.
@@ -142,7 +142,7 @@ def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[
         raise UnsupportedError(f"a program may send {MAX_DIGESTS} kinds of digest")
     for each in written:
         scope.digest_calls[each.id] = (Learn(each.name, scope.learned_fields(each)),)
-    unnamed = Externs.of(raw).unnamed_digests if settings.digests else {}
+    unnamed = ProgramExterns.of(raw).unnamed_digests if settings.digests else {}
     for number, each in enumerate(raw.learn_lists if settings.digests else (), 1):
         scope.digest_calls[each.id] = (ask_for_digest(number),)
         names = {each.name, unnamed.get(each.id, each.name)} & settings.digests
@@ -150,7 +150,7 @@ def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[
     return lists
 
 
-def _refuse_reserved_names(program: Program, counters: Iterable[schema.Array]) -> None:
+def _refuse_reserved_names(program: Program, counters: Iterable[schema.ArrayJson]) -> None:
     for name in (
         *(counter.name for counter in counters),
         *program.headers,
@@ -162,7 +162,7 @@ def _refuse_reserved_names(program: Program, counters: Iterable[schema.Array]) -
             raise UnsupportedError(f"names that begin with {ADDED_PREFIX!r} are reserved, as {name!r} does")
 
 
-def _refuse_unsupported(raw: schema.Program) -> None:
+def _refuse_unsupported(raw: schema.ProgramJson) -> None:
     if raw.header_unions:
         raise UnsupportedError(f"the header union {raw.header_unions[0].name!r} is not supported")
     if raw.extern_instances:
@@ -183,11 +183,11 @@ def _check_standard_metadata(program: Program, scope: Scope) -> None:
             taken.append(intrinsic)
 
 
-def _headers(raw: schema.Program) -> dict[str, Header]:
+def _headers(raw: schema.ProgramJson) -> dict[str, Header]:
     layouts = {name: _layout(kind) for name, kind in by_name(raw.header_types, "header type").items()}
     headers, field_count, bits = {}, 0, 0
     for name, declared in by_name(raw.headers, "header").items():
-        with Place("header", name):
+        with ErrorContext("header", name):
             header = Header(name, find(layouts, declared.header_type, "header type"), declared.metadata)
             if header.fixed_bits % 8 and not header.metadata:
                 raise InputError(f"its {header.fixed_bits} bits are not whole bytes")
@@ -203,7 +203,7 @@ def _most_bits(header: Header) -> int:
 
 
 def _layout(raw: schema.HeaderType) -> dict[str, FieldType]:
-    with Place("header type", raw.name):
+    with ErrorContext("header type", raw.name):
         declared = by_name(raw.fields, "field")
         fixed = [field.bits for field in raw.fields if isinstance(field.bits, int)]
         room = 8 * raw.max_length - sum(fixed) if raw.max_length else MAX_FIELD_BITS
@@ -224,11 +224,11 @@ def _layout(raw: schema.HeaderType) -> dict[str, FieldType]:
     }
 
 
-def _stacks(raw: schema.Program, headers: Mapping[str, Header]) -> dict[str, tuple[str, ...]]:
+def _stacks(raw: schema.ProgramJson, headers: Mapping[str, Header]) -> dict[str, tuple[str, ...]]:
     unclaimed = {header.id: headers[header.name] for header in raw.headers if not header.metadata}
     stacks = {}
     for name, stack in by_name(raw.header_stacks, "header stack").items():
-        with Place("header stack", name):
+        with ErrorContext("header stack", name):
             elements = []
             for header_id in stack.header_ids:
                 elements.append(find(unclaimed, header_id, "header outside a stack with id"))
@@ -239,14 +239,14 @@ def _stacks(raw: schema.Program, headers: Mapping[str, Header]) -> dict[str, tup
     return stacks
 
 
-def _arrays(raw: schema.Program) -> dict[str, Array]:
+def _arrays(raw: schema.ProgramJson) -> dict[str, Array]:
     arrays = [Array(a.name, "register", a.size, a.bitwidth) for a in raw.register_arrays]
     arrays += [Array(a.name, "counter", a.size) for a in raw.counter_arrays if not a.is_direct]
     arrays += [Array(a.name, "meter", a.size) for a in raw.meter_arrays if not a.is_direct]
     return by_name(arrays, "array")
 
 
-def _errors(raw: schema.Program) -> dict[str, int]:
+def _errors(raw: schema.ProgramJson) -> dict[str, int]:
     errors = dict(raw.errors)
     if len(set(errors.values())) != len(raw.errors):
         raise InputError("two errors have the same name or code")
@@ -254,7 +254,7 @@ def _errors(raw: schema.Program) -> dict[str, int]:
 
 
 def _deparser(raw: schema.Deparser, headers: Mapping[str, Header]) -> tuple[str, ...]:
-    with Place("deparser"):
+    with ErrorContext("deparser"):
         if raw.primitives:
             raise UnsupportedError(f"{raw.primitives[0].op!r:.120} is not supported here")
         size = 0
@@ -267,8 +267,8 @@ def _deparser(raw: schema.Deparser, headers: Mapping[str, Header]) -> tuple[str,
     return tuple(raw.order)
 
 
-def _checksum(raw: schema.Checksum, scope: Scope) -> Checksum:
-    with Place("checksum", raw.name):
+def _checksum(raw: schema.ChecksumJson, scope: Scope) -> Checksum:
+    with ErrorContext("checksum", raw.name):
         target = writable(scope.field(raw.target), scope)
         condition = Const(1) if raw.if_cond is None else scope.expression(raw.if_cond)
         if raw.type == "generic":

@@ -39,23 +39,23 @@ class _Part(Struct):
     selector: "_Part | None" = None
 
 
-class _Action(Struct):
+class _ActionOutline(Struct):
     primitives: list[_Part] = []
 
 
-class _Pipeline(Struct):
+class _PipelineOutline(Struct):
     action_profiles: list[_Part] = []
 
 
-class _Program(Struct):
-    actions: list[_Action] = []
-    pipelines: list[_Pipeline] = []
+class _ProgramOutline(Struct):
+    actions: list[_ActionOutline] = []
+    pipelines: list[_PipelineOutline] = []
     calculations: list[_Part] = []
 
 
 def find_omissions(document: Document, entries: Document | None = None) -> tuple[Omission, ...]:
     """Return each use once, although p4c repeats an action for every table that has it."""
-    program, found = decode(document, _Program), []
+    program, found = decode(document, _ProgramOutline), []
     hashes = [
         *program.calculations,
         *(each for pipeline in program.pipelines for each in pipeline.action_profiles),

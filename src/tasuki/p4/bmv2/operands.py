@@ -183,7 +183,7 @@ class Scope:
         self._require_parser()
         return LastField(stack, self.field((find(self.stacks, stack, "header stack")[0], name)).name)
 
-    def calculation(self, raw: schema.Calculation, name: str) -> Calculation:
+    def calculation(self, raw: schema.CalculationJson, name: str) -> Calculation:
         """Read a calculation. `name` is its own name, or its action selector's."""
         if raw.algo not in HASHES:
             raise UnsupportedError(str(unknown("supported hash algorithm", raw.algo, HASHES)))
@@ -211,7 +211,7 @@ class Scope:
             raise UnsupportedError("a digest needs a constant list of fields, and an action")
         return find(self.digest_calls, list_id.value, "learn list with id")
 
-    def learned_fields(self, raw: schema.LearnList) -> tuple[Field, ...]:
+    def learned_fields(self, raw: schema.LearnListJson) -> tuple[Field, ...]:
         self.spend(len(raw.elements))
         fields = tuple(self.field(_of_type(each, "field").value) for each in raw.elements)
         if sum(words(self.type_of(field).bits) for field in fields) > MAX_DIGEST_WORDS:
@@ -306,7 +306,7 @@ def _all(tests: list[Expression]) -> Expression:
     return op("and", _all(tests[:half]), _all(tests[half:])) if half else tests[0]
 
 
-def _written_crc(raw: schema.Calculation) -> Crc | None:
+def _written_crc(raw: schema.CalculationJson) -> Crc | None:
     if raw.crc is None:
         return None
     bits = find(CUSTOM_CRCS, raw.algo, "custom CRC").bits

@@ -9,7 +9,7 @@ from tasuki.p4.bmv2.primitives import assign, parameters_of, read_primitive
 from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.entries import Masked
 from tasuki.p4.expressions import Const, Field, LastField, Lookahead
-from tasuki.p4.faults import Place, by_name, find, hexadecimal, read_number, shown
+from tasuki.p4.faults import ErrorContext, by_name, find, hexadecimal, read_number, shown
 from tasuki.p4.limits import words
 from tasuki.p4.program import (
     Advance,
@@ -26,13 +26,13 @@ from tasuki.p4.settings import Member
 from tasuki.p4.statements import Exit, If, Truncate
 
 
-def read_parser(raw: schema.Parser, scope: Scope, value_sets: Mapping[str, list[Member]]) -> Parser:
+def read_parser(raw: schema.ParserJson, scope: Scope, value_sets: Mapping[str, list[Member]]) -> Parser:
     declared = by_name(raw.parse_states, "parser state")
     find(declared, raw.init_state, "parser state")
     states = {}
     scope.in_parser = True
     for state in declared.values():
-        with Place("parser state", state.name):
+        with ErrorContext("parser state", state.name):
             for transition in state.transitions:
                 if transition.next_state is not None:
                     find(declared, transition.next_state, "parser state")
@@ -41,7 +41,7 @@ def read_parser(raw: schema.Parser, scope: Scope, value_sets: Mapping[str, list[
     return Parser(raw.init_state, states)
 
 
-def _state(raw: schema.State, scope: Scope, value_sets: Mapping[str, list[Member]]) -> ParserState:
+def _state(raw: schema.StateJson, scope: Scope, value_sets: Mapping[str, list[Member]]) -> ParserState:
     steps = tuple(step for operation in raw.parser_ops for step in _steps(operation, scope))
     if any(isinstance(step, If | Exit | Truncate) for step in steps):
         raise UnsupportedError(
@@ -55,7 +55,7 @@ def _state(raw: schema.State, scope: Scope, value_sets: Mapping[str, list[Member
         if transition.type == "parse_vset":
             members = value_sets.get(transition.value or "", [])
             scope.spend(sum(map(words, widths)) * len(members))
-            with Place("value set", transition.value):
+            with ErrorContext("value set", transition.value):
                 cases += [_case_of_member(member, transition, widths) for member in members]
         elif transition.type == "default" or transition.value == "default":
             default = transition.next_state

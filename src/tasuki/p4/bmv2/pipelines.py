@@ -13,7 +13,7 @@ from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.primitives import writable
 from tasuki.p4.entries import Call, Entry, Masked, Match, Range, by_precedence, row_id
 from tasuki.p4.expressions import VALID
-from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
+from tasuki.p4.faults import ErrorContext, by_name, find, hexadecimal, shown
 from tasuki.p4.limits import MAX_ACTIONS, words
 from tasuki.p4.program import (
     HITS_PREFIX,
@@ -21,12 +21,12 @@ from tasuki.p4.program import (
     ByAction,
     ByHit,
     Conditional,
+    ControlFlow,
     DirectMeter,
     Key,
     MatchKind,
     Node,
     Parameter,
-    Pipeline,
     Table,
 )
 from tasuki.p4.statements import Calculation
@@ -45,7 +45,7 @@ _KINDS: dict[str, MatchKind] = {
 class PipelineReader:
     """Reads each action once, when a table first uses it, so an unused action cannot cause an error."""
 
-    def __init__(self, raw: schema.Program, scope: Scope) -> None:
+    def __init__(self, raw: schema.ProgramJson, scope: Scope) -> None:
         self._scope = scope
         self._raw_actions = {action.id: action for action in raw.actions}
         if len(self._raw_actions) != len(raw.actions):
@@ -57,22 +57,22 @@ class PipelineReader:
         }
         self._direct_meters = {array.name: array for array in raw.meter_arrays if array.is_direct}
 
-    def read(self, raw: schema.Pipeline) -> Pipeline:
+    def read(self, raw: schema.PipelineJson) -> ControlFlow:
         nodes: list[Node] = []
         profiles = by_name(raw.action_profiles, "action profile")
         for table in raw.tables:
-            with Place("table", table.name):
+            with ErrorContext("table", table.name):
                 nodes.append(self._table(table, profiles))
         for test in raw.conditionals:
-            with Place("conditional", test.name):
+            with ErrorContext("conditional", test.name):
                 condition = self._scope.expression(test.expression)
                 nodes.append(Conditional(test.name, condition, test.true_next, test.false_next))
         for call in raw.action_calls:
-            with Place("action call", call.name):
+            with ErrorContext("action call", call.name):
                 action = self._action(call.action_id)
-                default = _call(schema.Call(call.action_id), {call.action_id: action})
+                default = _call(schema.CallJson(call.action_id), {call.action_id: action})
                 nodes.append(Table(call.name, (), (action,), default, call.next_node, const_default=True))
-        return Pipeline(
+        return ControlFlow(
             raw.init_table, in_program_order(raw.init_table, by_name(nodes, "table or conditional"))
         )
 
@@ -83,7 +83,7 @@ class PipelineReader:
             scope.spend(parts)
             return action
         raw, before = find(self._raw_actions, action_id, "action with id"), scope.parts
-        with Place("action", raw.name):
+        with ErrorContext("action", raw.name):
             declared = by_name(raw.runtime_data, "parameter").values()
             scope.parameter_count = len(declared)
             body = read_body(raw.primitives, scope)
@@ -93,7 +93,7 @@ class PipelineReader:
         self._actions[action_id] = action, scope.parts - before
         return action
 
-    def _table(self, raw: schema.Table, profiles: Mapping[str, schema.Profile]) -> Table:
+    def _table(self, raw: schema.TableJson, profiles: Mapping[str, schema.ProfileJson]) -> Table:
         ids = raw.action_ids or [find(self._action_ids, name, "action") for name in raw.actions]
         if len(ids) > MAX_ACTIONS:
             raise InputError(f"it has more than {MAX_ACTIONS} actions")
@@ -134,7 +134,7 @@ class PipelineReader:
             else _with_const_rows(table, rows)
         )
 
-    def _key(self, raw: schema.Key) -> Key:
+    def _key(self, raw: schema.KeyJson) -> Key:
         field = self._scope.field((raw.target, VALID) if isinstance(raw.target, str) else raw.target)
         kind = self._scope.type_of(field)
         if kind.varbit:
@@ -143,7 +143,9 @@ class PipelineReader:
         mask = None if raw.mask is None else hexadecimal(raw.mask) % (1 << kind.bits)
         return Key(name, field, "lpm" if raw.is_prefix else _KINDS[raw.match_type], mask)
 
-    def _selector(self, raw: schema.Table, profiles: Mapping[str, schema.Profile]) -> Calculation | None:
+    def _selector(
+        self, raw: schema.TableJson, profiles: Mapping[str, schema.ProfileJson]
+    ) -> Calculation | None:
         """A profile without a selector only shares action data, which no packet can tell."""
         if raw.type != "indirect_ws":
             return None
@@ -153,7 +155,7 @@ class PipelineReader:
         self._scope.spend(len(selector.input))
         return self._scope.calculation(selector, raw.action_profile or "")
 
-    def _direct_counter(self, raw: schema.Table) -> str | None:
+    def _direct_counter(self, raw: schema.TableJson) -> str | None:
         if raw.name in self._direct_counters or raw.with_counters:
             return self._direct_counters.get(raw.name, raw.name)
         return f"{HITS_PREFIX}{raw.name}" if raw.support_timeout else None
@@ -165,13 +167,13 @@ class PipelineReader:
         return DirectMeter(meter.direct_name, writable(self._scope.field(meter.result_target), self._scope))
 
     def _own_rows(
-        self, raw: Sequence[schema.Entry], table: Table, actions: Mapping[int, Action]
+        self, raw: Sequence[schema.EntryJson], table: Table, actions: Mapping[int, Action]
     ) -> list[list[Entry]]:
         """Return the rows of each of the `entries`, the winner first. In the JSON the lower priority wins."""
         row_words = sum(words(self._scope.type_of(key.field).bits) for key in table.keys)
         rows = []
         for number, entry in sorted(enumerate(raw), key=lambda pair: pair[1].priority):
-            with Place("const entry", number):
+            with ErrorContext("const entry", number):
                 if len(entry.match_key) != len(table.keys) or not table.keys:
                     raise InputError(
                         f"it has {len(entry.match_key)} keys, and the table has {len(table.keys)}"
@@ -228,7 +230,7 @@ def source_line(info: schema.SourceInfo | None) -> str:
     return f"{file}:{info.line}"
 
 
-def _call(raw: schema.Call, actions: Mapping[int, Action]) -> Call:
+def _call(raw: schema.CallJson, actions: Mapping[int, Action]) -> Call:
     action = find(actions, raw.action_id, "action of this table with id")
     if len(raw.action_data) != len(action.parameters):
         raise InputError(
@@ -266,7 +268,9 @@ def _const_matches(raw: schema.Match, key: Key, bits: int) -> list[Match]:
     return [Masked(value & mask & visible, mask)]
 
 
-def _next(raw: schema.Table, actions: Sequence[str], *, has_default: bool) -> str | ByHit | ByAction | None:
+def _next(
+    raw: schema.TableJson, actions: Sequence[str], *, has_default: bool
+) -> str | ByHit | ByAction | None:
     targets = raw.next_tables
     if "__HIT__" in targets or "__MISS__" in targets:
         hit, miss = (find(targets, outcome, "next table for") for outcome in ("__HIT__", "__MISS__"))
@@ -298,7 +302,7 @@ def in_program_order(start: str | None, nodes: Mapping[str, Node]) -> dict[str, 
             try:
                 enter(path[name].pop())
             except InputError:
-                with Place("after", name):
+                with ErrorContext("after", name):
                     raise
         else:
             finished[name] = nodes[path.popitem()[0]]

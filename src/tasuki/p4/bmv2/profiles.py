@@ -20,25 +20,25 @@ class ActionProfile:
     has_selector: bool
 
 
-class _Table(Struct):
+class _TableWithProfile(Struct):
     name: Name
     type: str | None = None
     action_profile: Name | None = None
 
 
-class _Profile(Struct):
+class _DeclaredProfile(Struct):
     name: Name
     max_size: int = 1024
     kept_name: Name | None = None
 
 
-class _Pipeline(Struct):
-    tables: list[_Table] = []
-    action_profiles: list[_Profile] = []
+class _PipelineWithProfiles(Struct):
+    tables: list[_TableWithProfile] = []
+    action_profiles: list[_DeclaredProfile] = []
 
 
-class _Program(Struct):
-    pipelines: list[_Pipeline] = []
+class _ProgramWithProfiles(Struct):
+    pipelines: list[_PipelineWithProfiles] = []
 
 
 def load_profiles(document: Document) -> tuple[ActionProfile, ...]:
@@ -49,7 +49,7 @@ def load_profiles(document: Document) -> tuple[ActionProfile, ...]:
 def profiles_by_json_name(document: Document) -> dict[str, ActionProfile]:
     """Commands and CRCs call an unnamed profile by p4c's name for it, which is not the profile's `name`."""
     profiles = {}
-    for pipeline in decode(document, _Program).pipelines:
+    for pipeline in decode(document, _ProgramWithProfiles).pipelines:
         for profile in pipeline.action_profiles:
             tables = [table for table in pipeline.tables if table.action_profile == profile.name]
             if tables:

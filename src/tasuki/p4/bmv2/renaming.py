@@ -14,7 +14,7 @@ from msgspec import Struct, structs
 
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.profiles import profiles_by_json_name
-from tasuki.p4.faults import Document, Place, decode
+from tasuki.p4.faults import Document, ErrorContext, decode
 from tasuki.p4.settings import CrcEntry
 
 _LIKENESSES = (
@@ -32,24 +32,24 @@ _LIKENESSES = (
 _NUMBER_OF_A_LOCAL = re.compile(r"(\['scalars', '[^'.]*?)(_\d+)*'")
 
 
-class _Source(Struct):
+class _SourceInfo(Struct):
     source_fragment: str = ""
 
 
 class _Primitive(Struct):
     op: str = ""
     parameters: tuple[schema.Operand | int, ...] = ()
-    source_info: _Source | None = None
+    source_info: _SourceInfo | None = None
 
 
-class _Action(Struct):
+class _NamedAction(Struct):
     name: str = ""
     primitives: list[_Primitive] = []
 
 
 class _Hashes(Struct):
-    actions: list[_Action] = []
-    calculations: list[schema.Calculation] = []
+    actions: list[_NamedAction] = []
+    calculations: list[schema.CalculationJson] = []
 
 
 class _Call(NamedTuple):
@@ -92,7 +92,7 @@ def _grouped(calls: Iterable[_Call], likeness: Sequence[str]) -> dict[tuple[obje
 
 def _calls_in(document: Document) -> list[_Call]:
     """List a program's calls of `hash`. Inputs that p4c copied to temporaries are traced back."""
-    with Place("program"):
+    with ErrorContext("program"):
         raw = decode(document, _Hashes)
     calculations, calls = {each.name: each for each in raw.calculations}, {}
     for action in raw.actions:

@@ -25,7 +25,7 @@ class Operand(Struct, gc=False):
     bitwidth: Bits = 0
 
 
-class FieldType(Struct, array_like=True):
+class FieldTypeJson(Struct, array_like=True):
     name: Name
     bits: Bits | Literal["*"]
     signed: bool | int = False
@@ -34,12 +34,12 @@ class FieldType(Struct, array_like=True):
 
 class HeaderType(Struct):
     name: Name
-    fields: list[FieldType]
+    fields: list[FieldTypeJson]
     max_length: Size | None = None
     length_exp: Any = None
 
 
-class Header(Struct):
+class HeaderJson(Struct):
     name: Name
     id: int
     header_type: Name
@@ -58,20 +58,20 @@ class Transition(Struct):
     next_state: Name | None = None
 
 
-class State(Struct):
+class StateJson(Struct):
     name: Name
     parser_ops: list[Operand] = []
     transition_key: list[Operand] = []
     transitions: list[Transition] = []
 
 
-class Parser(Struct):
+class ParserJson(Struct):
     name: Name
     init_state: Name
-    parse_states: list[State]
+    parse_states: list[StateJson]
 
 
-class ValueSet(Struct):
+class ValueSetJson(Struct):
     name: Name
     max_size: Size = MAX_SIZE
     compressed_bitwidth: Bits = 0
@@ -83,7 +83,7 @@ class Deparser(Struct):
     primitives: list[Operand] = []
 
 
-class Array(Struct):
+class ArrayJson(Struct):
     name: Name
     size: Size = 0
     bitwidth: Bits = 0
@@ -104,7 +104,7 @@ class Array(Struct):
         return self.name if self.first_cell is None else self.name.rpartition(SHARD_MARK)[0] or self.name
 
 
-class Calculation(Struct):
+class CalculationJson(Struct):
     """`crc` is only in what Tasuki writes. On simple_switch a controller sets those parameters."""
 
     algo: Name
@@ -113,7 +113,7 @@ class Calculation(Struct):
     crc: tuple[str, str, str, bool, bool] | None = None
 
 
-class Checksum(Struct):
+class ChecksumJson(Struct):
     name: Name
     target: tuple[Name, Name]
     type: Literal["generic", "ipv4"]
@@ -123,19 +123,19 @@ class Checksum(Struct):
     update: bool = True
 
 
-class Parameter(Struct):
+class ParameterJson(Struct):
     name: Name
     bitwidth: Bits
 
 
-class Action(Struct):
+class ActionJson(Struct):
     name: Name
     id: int
-    runtime_data: list[Parameter] = []
+    runtime_data: list[ParameterJson] = []
     primitives: list[Operand] = []
 
 
-class Key(Struct):
+class KeyJson(Struct):
     match_type: Literal["exact", "lpm", "ternary", "range", "valid", "optional"]
     target: tuple[str, str] | str  # msgspec 0.23 crashes on a union of a tuple and a constrained str
     name: Name | None = None
@@ -144,7 +144,7 @@ class Key(Struct):
     """Only in what Tasuki writes: an lpm key that is written as ternary, for simple_switch's sake."""
 
 
-class Call(Struct):
+class CallJson(Struct):
     action_id: int
     action_data: list[str] = []
     action_const: bool = False
@@ -159,9 +159,9 @@ class Match(Struct):
     end: str | None = None
 
 
-class Entry(Struct):
+class EntryJson(Struct):
     match_key: list[Match]
-    action_entry: Call
+    action_entry: CallJson
     priority: int = 0
 
 
@@ -181,20 +181,20 @@ class SourceInfo(Struct):
     line: int = 0
 
 
-class Table(Struct):
+class TableJson(Struct):
     name: Name
     next_tables: dict[str, Name | None]
     type: Literal["simple", "indirect", "indirect_ws"] = "simple"
-    key: Annotated[list[Key], Meta(max_length=MAX_KEYS)] = []
+    key: Annotated[list[KeyJson], Meta(max_length=MAX_KEYS)] = []
     max_size: Size | None = None
     actions: list[Name] = []
     action_ids: list[int] | None = None
     base_default_next: Name | None = None
-    default_entry: Call | None = None
-    entries: list[Entry] = []
+    default_entry: CallJson | None = None
+    entries: list[EntryJson] = []
     initial_entries: InitialEntries | None = None
     action_profile: Name | None = None
-    selector: Calculation | None = None
+    selector: CalculationJson | None = None
     with_counters: bool = False
     support_timeout: bool = False
     key_changes: str = ""
@@ -202,16 +202,16 @@ class Table(Struct):
     source_info: SourceInfo | None = None
 
 
-class Conditional(Struct):
+class ConditionalJson(Struct):
     name: Name
     expression: Operand
     true_next: Name | None = None
     false_next: Name | None = None
 
 
-class Profile(Struct):
+class ProfileJson(Struct):
     name: Name
-    selector: Calculation | None = None
+    selector: CalculationJson | None = None
 
 
 class ActionCall(Struct):
@@ -220,12 +220,12 @@ class ActionCall(Struct):
     next_node: Name | None = None
 
 
-class Pipeline(Struct):
+class PipelineJson(Struct):
     name: Name
     init_table: Name | None = None
-    tables: list[Table] = []
-    conditionals: list[Conditional] = []
-    action_profiles: list[Profile] = []
+    tables: list[TableJson] = []
+    conditionals: list[ConditionalJson] = []
+    action_profiles: list[ProfileJson] = []
     action_calls: list[ActionCall] = []
 
 
@@ -234,7 +234,7 @@ class FieldList(Struct):
     elements: list[Operand] = []
 
 
-class LearnList(Struct):
+class LearnListJson(Struct):
     id: int
     name: Name
     elements: list[Operand] = []
@@ -242,30 +242,30 @@ class LearnList(Struct):
     """The names of its elements in the source. p4c does not write them: see `annotations.py`."""
 
 
-class Declared(Struct):
+class RefusedJson(Struct):
     """Something that is only ever refused."""
 
     name: Name
     type: Name = ""
 
 
-class Program(Struct):
+class ProgramJson(Struct):
     header_types: list[HeaderType]
-    headers: list[Header]
-    parsers: list[Parser]
+    headers: list[HeaderJson]
+    parsers: list[ParserJson]
     deparsers: list[Deparser]
-    pipelines: list[Pipeline]
-    actions: list[Action] = []
+    pipelines: list[PipelineJson]
+    actions: list[ActionJson] = []
     header_stacks: list[Stack] = []
-    register_arrays: list[Array] = []
-    counter_arrays: list[Array] = []
-    meter_arrays: list[Array] = []
-    calculations: list[Calculation] = []
-    checksums: list[Checksum] = []
+    register_arrays: list[ArrayJson] = []
+    counter_arrays: list[ArrayJson] = []
+    meter_arrays: list[ArrayJson] = []
+    calculations: list[CalculationJson] = []
+    checksums: list[ChecksumJson] = []
     errors: list[tuple[Name, Size]] = []
     field_aliases: list[tuple[Name, tuple[Name, Name]]] = []
     field_lists: list[FieldList] = []
-    learn_lists: list[LearnList] = []
-    parse_vsets: list[ValueSet] = []
-    header_unions: list[Declared] = []
-    extern_instances: list[Declared] = []
+    learn_lists: list[LearnListJson] = []
+    parse_vsets: list[ValueSetJson] = []
+    header_unions: list[RefusedJson] = []
+    extern_instances: list[RefusedJson] = []

@@ -25,7 +25,7 @@ _Json = dict[str, Any]
 
 
 @dataclass(frozen=True, slots=True)
-class Excerpt:
+class SourceExcerpt:
     """A piece of the source, and its "file:line". Both are empty where p4c has noted nothing."""
 
     text: str = ""
@@ -36,8 +36,8 @@ class Excerpt:
 class SourceMap:
     """`nodes` has the tables and conditionals that p4c has placed. `choices` goes by `LAST_CHOICE`."""
 
-    nodes: Mapping[str, Excerpt]
-    choices: Mapping[int, Excerpt]
+    nodes: Mapping[str, SourceExcerpt]
+    choices: Mapping[int, SourceExcerpt]
     marked_program: bytes
 
 
@@ -55,7 +55,7 @@ def map_source(document: bytes) -> SourceMap:
             nodes[conditional["name"]] = _excerpt(conditional)
         for table in pipeline.get("tables", ()):
             nodes[table["name"]] = _table_excerpt(table, actions)
-    choices: dict[int, Excerpt] = {}
+    choices: dict[int, SourceExcerpt] = {}
     for action in actions.values():
         _mark_choices(action, choices)
     _declare_mark(program)
@@ -63,25 +63,25 @@ def map_source(document: bytes) -> SourceMap:
     return SourceMap(placed, choices, json.dumps(program).encode())
 
 
-def _excerpt(part: _Json) -> Excerpt:
+def _excerpt(part: _Json) -> SourceExcerpt:
     try:
         info = msgspec.convert(part.get("source_info"), _Info)
     except msgspec.ValidationError:
-        return Excerpt()
-    return Excerpt(" ".join(info.source_fragment.split())[:_LONGEST_TEXT], source_line(info))
+        return SourceExcerpt()
+    return SourceExcerpt(" ".join(info.source_fragment.split())[:_LONGEST_TEXT], source_line(info))
 
 
-def _table_excerpt(table: _Json, actions: Mapping[int, _Json]) -> Excerpt:
+def _table_excerpt(table: _Json, actions: Mapping[int, _Json]) -> SourceExcerpt:
     """p4c quotes a run of assignments from the first "=" on, so such a table is quoted by its statements."""
     own = _excerpt(table)
     action = actions.get((table.get("default_entry") or {}).get("action_id", -1))
     if action is None or not own.text.startswith("="):
         return own
     statements = dict.fromkeys(_excerpt(primitive).text for primitive in action.get("primitives", ()))
-    return Excerpt("; ".join(filter(None, statements))[:_LONGEST_TEXT], own.line)
+    return SourceExcerpt("; ".join(filter(None, statements))[:_LONGEST_TEXT], own.line)
 
 
-def _mark_choices(action: _Json, choices: dict[int, Excerpt]) -> None:
+def _mark_choices(action: _Json, choices: dict[int, SourceExcerpt]) -> None:
     """Add a mark behind each statement that sets the port, and move the jumps' targets to match."""
     primitives = action.get("primitives", [])
     jumps = [primitive for primitive in primitives if primitive.get("op") in _JUMPS]

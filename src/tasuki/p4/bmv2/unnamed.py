@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from tasuki.p4.bmv2 import schema
-from tasuki.p4.faults import Place, decode
+from tasuki.p4.faults import ErrorContext, decode
 
 _COUNTER, _PROFILE = "counter", "action_profile"
 _NUMBERED_PROFILE = re.compile(rf"{_PROFILE}(_\d+)?")
@@ -22,7 +22,7 @@ KeptNames = Mapping[str, str]
 """By the name that an unnamed extern would get today, the name that it keeps."""
 
 
-def name_direct_counters(counters: Sequence[schema.Array]) -> None:
+def name_direct_counters(counters: Sequence[schema.ArrayJson]) -> None:
     """Rename in place. Counters that share a name are told apart by their tables too."""
     uses = Counter(each.name for each in counters)
     for each in counters:
@@ -52,23 +52,23 @@ def with_kept_names(program: bytes, kept: KeptNames) -> bytes:
     return msgspec.json.encode(document)
 
 
-class _Named(msgspec.Struct):
+class _NamedPart(msgspec.Struct):
     name: str
     action_profile: str | None = None
 
 
-class _Pipeline(msgspec.Struct):
-    tables: list[_Named] = []
-    action_profiles: list[_Named] = []
+class _PipelineNames(msgspec.Struct):
+    tables: list[_NamedPart] = []
+    action_profiles: list[_NamedPart] = []
 
 
 class _Shape(msgspec.Struct):
-    pipelines: list[_Pipeline] = []
-    counter_arrays: list[_Named] = []
+    pipelines: list[_PipelineNames] = []
+    counter_arrays: list[_NamedPart] = []
 
 
 def _decoded(program: bytes) -> dict[str, Any]:
-    with Place("program"):
+    with ErrorContext("program"):
         decode(program, _Shape)
         return decode(program, dict[str, Any])
 

@@ -6,7 +6,7 @@ from random import Random as RandomSource
 
 from tasuki.p4.expressions import Const, Expression, Field, LastField, Lookahead, NextIndex, Op, Param, valid
 from tasuki.p4.hashes import HASHES
-from tasuki.p4.interpreter.state import State
+from tasuki.p4.interpreter.state import ArrayState
 from tasuki.p4.interpreter.values import apply_operator, stored
 from tasuki.p4.program import COUNTED_BYTES, DROP_PORT, EGRESS_SPEC, MCAST_GRP, Key, Program
 from tasuki.p4.statements import (
@@ -43,8 +43,8 @@ class ParserError(Exception):
         self.code = code
 
 
-class Packet:
-    def __init__(self, program: Program, frame: bytes, state: State, random: RandomSource) -> None:
+class ParsedPacket:
+    def __init__(self, program: Program, frame: bytes, state: ArrayState, random: RandomSource) -> None:
         self.program, self.frame = program, frame
         self._state, self._random = state, random
         self.values: dict[Field, int] = {}  # 0 where absent
@@ -57,7 +57,7 @@ class Packet:
         self.most_bytes: int | None = None
         self.exited = False
 
-    def copy(self) -> "Packet":
+    def copy(self) -> "ParsedPacket":
         twin = copy.copy(self)
         twin.values, twin.varbit_bits = dict(self.values), dict(self.varbit_bits)
         twin.next_index = dict(self.next_index)

@@ -1,12 +1,12 @@
 """Runs the parser over a packet."""
 
 from tasuki.p4.expressions import Expression, Field, LastField, valid
-from tasuki.p4.interpreter.packet import Packet, ParserError
+from tasuki.p4.interpreter.packet import ParsedPacket, ParserError
 from tasuki.p4.limits import MAX_PARSER_STEPS
 from tasuki.p4.program import Advance, Extract, ExtractNext, ParserState, ParserStep, SelectKey, Verify
 
 
-def parse(packet: Packet) -> int:
+def parse(packet: ParsedPacket) -> int:
     """Returns parser_error's code. What was extracted before an error stays extracted."""
     parser = packet.program.parser
     name: str | None = parser.start
@@ -25,7 +25,7 @@ def parse(packet: Packet) -> int:
     return packet.program.error_code("NoError")
 
 
-def next_state(packet: Packet, state: ParserState) -> str | None:
+def next_state(packet: ParsedPacket, state: ParserState) -> str | None:
     keys = [_key(packet, key) for key in state.keys]
     for case in state.cases:
         if all(match.matches(key) for match, key in zip(case.match, keys, strict=True)):
@@ -33,7 +33,7 @@ def next_state(packet: Packet, state: ParserState) -> str | None:
     return state.default
 
 
-def run_step(packet: Packet, step: ParserStep) -> None:
+def run_step(packet: ParsedPacket, step: ParserStep) -> None:
     match step:
         case Extract(header, varbit_bits):
             _extract(packet, header, varbit_bits)
@@ -52,13 +52,13 @@ def run_step(packet: Packet, step: ParserStep) -> None:
             packet.run([step])
 
 
-def _key(packet: Packet, key: SelectKey) -> int:
+def _key(packet: ParsedPacket, key: SelectKey) -> int:
     if isinstance(key, Field | LastField):
         return packet.unsigned(key if isinstance(key, Field) else packet.last(key))
     return packet.evaluate(key)
 
 
-def _available(packet: Packet, computed_bits: int, fixed_bits: int) -> int:
+def _available(packet: ParsedPacket, computed_bits: int, fixed_bits: int) -> int:
     """`computed_bits`, once it is known to be whole bytes that the packet has besides `fixed_bits`."""
     if computed_bits % 8:
         raise packet.parser_error("ParserInvalidArgument")
@@ -67,7 +67,7 @@ def _available(packet: Packet, computed_bits: int, fixed_bits: int) -> int:
     return computed_bits
 
 
-def _extract(packet: Packet, name: str, length: Expression | None) -> None:
+def _extract(packet: ParsedPacket, name: str, length: Expression | None) -> None:
     header = packet.program.headers[name]
     varbit_bits = _available(packet, 0 if length is None else packet.evaluate(length), header.fixed_bits)
     if any(kind.varbit and varbit_bits > kind.bits for kind in header.fields.values()):

@@ -8,7 +8,7 @@ Cell = tuple[str, int]
 
 
 @dataclass(slots=True)
-class State:
+class ArrayState:
     """Sparse, so a huge array costs nothing: a cell that is absent is 0.
 
     Cells go by the array's name, so one state can serve every segment of a program, or its next version.

@@ -6,9 +6,9 @@ from random import Random
 
 from tasuki.p4.entries import Call, Entries, Entry, IndexedRows
 from tasuki.p4.expressions import Field
-from tasuki.p4.interpreter.packet import GREEN, Packet
+from tasuki.p4.interpreter.packet import GREEN, ParsedPacket
 from tasuki.p4.interpreter.parser import parse
-from tasuki.p4.interpreter.state import State
+from tasuki.p4.interpreter.state import ArrayState
 from tasuki.p4.program import (
     ARRIVAL_TIME,
     CHECKSUM_ERROR,
@@ -25,16 +25,16 @@ from tasuki.p4.program import (
     PASS_PORT,
     PRIORITY,
     Conditional,
-    Pipeline,
+    ControlFlow,
+    OutputQueue,
     Program,
-    Queue,
     Table,
 )
 from tasuki.p4.rekeying import state_id
 
 
 @dataclass(frozen=True, slots=True)
-class Step:
+class InterpreterStep:
     """A node that ran. For a conditional, `hit` is its outcome. `values` are the fields afterwards."""
 
     node: str
@@ -45,11 +45,11 @@ class Step:
     entry: Entry | None = None
 
 
-_Steps = list[Step] | None
+_Steps = list[InterpreterStep] | None
 
 
 @dataclass(frozen=True, slots=True)
-class Outcome:
+class PacketOutcome:
     """`port` is None where the program dropped the packet.
 
     `emitted` gives each deparsed header's size in bytes, in wire order. `trace`, and the parser's `states`,
@@ -59,7 +59,7 @@ class Outcome:
     port: int | None
     frame: bytes = b""
     emitted: tuple[tuple[str, int], ...] = ()
-    trace: tuple[Step, ...] = ()
+    trace: tuple[InterpreterStep, ...] = ()
     states: tuple[str, ...] = ()
     parser_error: int = 0
     parsed: tuple[tuple[Field, int], ...] = ()
@@ -80,24 +80,24 @@ class Interpreter:
         program: Program,
         entries: Entries | None = None,
         *,
-        state: State | None = None,
+        state: ArrayState | None = None,
         random: Random | None = None,
     ) -> None:
         self.program = program
         self.entries = entries or Entries()
-        self.state = state or State()
-        self.queues: dict[int, Queue] = {}
+        self.state = state or ArrayState()
+        self.queues: dict[int, OutputQueue] = {}
         self._random = random or Random(0)
         for name, cells in self.entries.presets.items():
             self.state.registers.setdefault(name, dict(cells))
 
-    def process(self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False) -> Outcome:
+    def process(self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False) -> PacketOutcome:
         """Run one pass, and return what becomes of the packet itself, or of its first copy."""
         return self.process_copies(port, frame, now_us=now_us, trace=trace)[0]
 
     def process_copies(
         self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False
-    ) -> list[Outcome]:
+    ) -> list[PacketOutcome]:
         """Run one pass. The switch takes no time, so every timestamp is `now_us`."""
         outcomes = []
         ingress, egress = self.program.ingress, self.program.egress
@@ -106,7 +106,7 @@ class Interpreter:
         for packet, steps in self._run(ingress, ingress.start, arrived, [] if trace else None):
             out_port = packet.unsigned(EGRESS_SPEC)
             if out_port == DROP_PORT or packet.get_intrinsic(MCAST_GRP) or packet.get_intrinsic(PRIORITY):
-                outcomes.append(Outcome(None, trace=tuple(steps or ())))
+                outcomes.append(PacketOutcome(None, trace=tuple(steps or ())))
                 continue
             self._queue(packet, out_port, now_us)
             for leaving, all_steps in self._run(egress, egress.start, packet, steps):
@@ -119,7 +119,9 @@ class Interpreter:
             ]
         return outcomes
 
-    def process_passes(self, port: int, frame: bytes, max_passes: int, *, now_us: int = 0) -> list[Outcome]:
+    def process_passes(
+        self, port: int, frame: bytes, max_passes: int, *, now_us: int = 0
+    ) -> list[PacketOutcome]:
         """Follow every copy to its end. A copy that would need more passes is left at `PASS_PORT`."""
         outcomes = []
         for outcome in self.process_copies(port, frame, now_us=now_us):
@@ -142,9 +144,9 @@ class Interpreter:
             for header in headers
         }
 
-    def _leave(self, packet: Packet, out_port: int, steps: _Steps) -> Outcome:
+    def _leave(self, packet: ParsedPacket, out_port: int, steps: _Steps) -> PacketOutcome:
         if packet.unsigned(EGRESS_SPEC) == DROP_PORT:
-            return Outcome(None, trace=tuple(steps or ()))
+            return PacketOutcome(None, trace=tuple(steps or ()))
         for checksum in self.program.checksums:
             if checksum.update and packet.evaluate(checksum.condition):
                 packet.put(checksum.target, packet.calculate(checksum.calculation))
@@ -154,10 +156,12 @@ class Interpreter:
         out = (b"".join(data for _, data in headers) + packet.payload())[: packet.most_bytes]
         if any(name.startswith(OUTGOING_ENVELOPE) for name, _ in headers):
             out_port = PASS_PORT
-        return Outcome(out_port, out, tuple((name, len(data)) for name, data in headers), tuple(steps or ()))
+        return PacketOutcome(
+            out_port, out, tuple((name, len(data)) for name, data in headers), tuple(steps or ())
+        )
 
-    def _arrive(self, port: int, frame: bytes, now_us: int) -> Packet:
-        packet = Packet(self.program, frame, self.state, self._random)
+    def _arrive(self, port: int, frame: bytes, now_us: int) -> ParsedPacket:
+        packet = ParsedPacket(self.program, frame, self.state, self._random)
         packet.put(INGRESS_PORT, port)
         packet.put(PACKET_LENGTH, len(frame))
         packet.put_intrinsic(ARRIVAL_TIME, now_us)
@@ -173,7 +177,7 @@ class Interpreter:
         packet.put_intrinsic(CHECKSUM_ERROR, int(wrong))
         return packet
 
-    def _queue(self, packet: Packet, port: int, now_us: int) -> None:
+    def _queue(self, packet: ParsedPacket, port: int, now_us: int) -> None:
         packet.exited = False
         packet.put(INSTANCE_TYPE, 0)
         packet.put(EGRESS_PORT, port)
@@ -183,12 +187,12 @@ class Interpreter:
         for position, field in enumerate(self.program.queue_fields()):
             packet.put(field, 0 if position else now_us)
         for field, position in self.program.queue_readings().items():
-            reading = self.queues.get(port, Queue())[position]
+            reading = self.queues.get(port, OutputQueue())[position]
             packet.put(field, min(reading, (1 << self.program.bits(field)) - 1))
 
     def _run(
-        self, pipeline: Pipeline, name: str | None, packet: Packet, steps: _Steps
-    ) -> Iterator[tuple[Packet, _Steps]]:
+        self, pipeline: ControlFlow, name: str | None, packet: ParsedPacket, steps: _Steps
+    ) -> Iterator[tuple[ParsedPacket, _Steps]]:
         """Run from a node to the pipeline's end, and yield each copy as it gets there."""
         while name is not None and not packet.exited:
             node = pipeline.nodes[name]
@@ -196,7 +200,7 @@ class Interpreter:
                 holds = bool(packet.evaluate(node.condition))
                 name = node.true_next if holds else node.false_next
                 if steps is not None:
-                    steps.append(Step(node.name, holds, (), None, dict(packet.values)))
+                    steps.append(InterpreterStep(node.name, holds, (), None, dict(packet.values)))
                 continue
             key = tuple(map(packet.key, node.keys))
             entry = self.look_up(node, key)
@@ -220,7 +224,7 @@ class Interpreter:
         return None
 
     def _apply(
-        self, table: Table, key: tuple[int, ...], entry: Entry | None, packet: Packet, steps: _Steps
+        self, table: Table, key: tuple[int, ...], entry: Entry | None, packet: ParsedPacket, steps: _Steps
     ) -> str | None:
         """Run an entry's action, or the default one, and return the next node."""
         if entry is None:
@@ -242,5 +246,7 @@ class Interpreter:
         if call:
             packet.run(table.action(call.action).body, call.arguments)
         if steps is not None:
-            steps.append(Step(table.name, entry is not None, key, call, dict(packet.values), entry))
+            steps.append(
+                InterpreterStep(table.name, entry is not None, key, call, dict(packet.values), entry)
+            )
         return table.next_after(call.action if call else None, hit=entry is not None)

@@ -16,7 +16,7 @@ from tasuki.p4.access import arrays, statements_in
 from tasuki.p4.expressions import Const, Field
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX, TIME_BITS, clock_reading
 from tasuki.p4.metering.rates import METER_PREFIX
-from tasuki.p4.program import ARRIVAL_TIME, Action, FieldType, Header, Parser, Pipeline, Program, Table
+from tasuki.p4.program import ARRIVAL_TIME, Action, ControlFlow, FieldType, Header, Parser, Program, Table
 from tasuki.p4.replication.editing import replaced
 from tasuki.p4.statements import Assign, Random, ReadRegister, Statement
 
@@ -67,7 +67,7 @@ def with_meters_clocks(segment: Program) -> Program:
 def _with_bodies(program: Program, body_for: Callable[[Action], tuple[Statement, ...]]) -> Program:
     """Replace each action's body. A program that has no buckets is returned as it is."""
 
-    def changed(pipeline: Pipeline) -> Pipeline:
+    def changed(pipeline: ControlFlow) -> ControlFlow:
         nodes = dict(pipeline.nodes)
         for name, node in pipeline.nodes.items():
             if isinstance(node, Table):

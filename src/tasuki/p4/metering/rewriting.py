@@ -14,7 +14,7 @@ from dataclasses import replace
 from tasuki.errors import UnsupportedError
 from tasuki.p4.access import arrays, reads, statements_in, writes
 from tasuki.p4.expressions import Const, Expression, Field, Param, op
-from tasuki.p4.faults import Place
+from tasuki.p4.faults import ErrorContext
 from tasuki.p4.metering.buckets import Buckets
 from tasuki.p4.program import (
     ARRIVAL_TIME,
@@ -23,9 +23,9 @@ from tasuki.p4.program import (
     ROW_ID_PREFIX,
     Action,
     Array,
+    ControlFlow,
     DirectMeter,
     Header,
-    Pipeline,
     Program,
     Table,
 )
@@ -44,7 +44,7 @@ def rewrite_meters(program: Program, units: Mapping[str, str]) -> Program:
     if cells > MOST_RATED_CELLS:
         raise UnsupportedError(f"the meters with rates have {cells} cells, and may have {MOST_RATED_CELLS}")
     for name, unit in units.items():
-        with Place("meter", name):
+        with ErrorContext("meter", name):
             program = _with_rates(program, name, PACKET_LENGTH if unit == "bytes" else Const(1))
     return program
 
@@ -92,8 +92,8 @@ def _only_user(program: Program, meter: str) -> Table:
 
 
 def _around(
-    table: Table, halves: Mapping[str, _Halves], rates: Table, pipeline: Pipeline, buckets: Buckets
-) -> Pipeline:
+    table: Table, halves: Mapping[str, _Halves], rates: Table, pipeline: ControlFlow, buckets: Buckets
+) -> ControlFlow:
     """Return the pipeline with the table's actions cut, and the rest of them behind the table of rates."""
     editor = PipelineEditor(f"meter.{buckets.meter.name}")
     for node in pipeline.nodes.values():

@@ -7,7 +7,7 @@ from tasuki.p4.access import statements_in
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.entries import Call
 from tasuki.p4.expressions import Const, Expression, Field
-from tasuki.p4.program import ADDED_PREFIX, Action, ByAction, ByHit, Conditional, Node, Pipeline, Table
+from tasuki.p4.program import ADDED_PREFIX, Action, ByAction, ByHit, Conditional, ControlFlow, Node, Table
 from tasuki.p4.statements import Assign, Exit, If, Statement
 
 Rule = Callable[[Statement], Sequence[Statement]]
@@ -21,16 +21,16 @@ class PipelineEditor:
         self._nodes: dict[str, Node] = {}
         self._added_count = 0
 
-    def finish(self, start: str | None) -> Pipeline:
-        return Pipeline(start, in_program_order(start, self._nodes))
+    def finish(self, start: str | None) -> ControlFlow:
+        return ControlFlow(start, in_program_order(start, self._nodes))
 
-    def finish_round(self, pipeline: Pipeline, replacements: Mapping[str, str | None]) -> Pipeline:
+    def finish_round(self, pipeline: ControlFlow, replacements: Mapping[str, str | None]) -> ControlFlow:
         """Return a pipeline with the added nodes, in which some nodes give way to their replacements."""
         nodes = {
             name: leading_to(node, replacements) for name, node in {**pipeline.nodes, **self._nodes}.items()
         }
         start = pipeline.start and replacements.get(pipeline.start, pipeline.start)
-        return Pipeline(start, in_program_order(start, nodes))
+        return ControlFlow(start, in_program_order(start, nodes))
 
     def add(self, node: Node) -> str:
         self._nodes[node.name] = node
@@ -51,7 +51,7 @@ class PipelineEditor:
     def do_if(self, condition: Expression, body: Iterable[Statement], following: str | None) -> str | None:
         return self.branch(condition, self.do(body, following), following)
 
-    def embed(self, pipeline: Pipeline, rule: Rule, exited: Field, following: str | None) -> str | None:
+    def embed(self, pipeline: ControlFlow, rule: Rule, exited: Field, following: str | None) -> str | None:
         """Add a program's own pipeline, with `rule` applied to its statements.
 
         An exit would skip what follows too. So it sets `exited` instead, which is tested after its table.

@@ -34,7 +34,7 @@ from tasuki.p4.program import (
     ParserStep,
     Program,
 )
-from tasuki.p4.replication.requests import FIRST_PORT, IS_LATER_PASS, Instance
+from tasuki.p4.replication.requests import FIRST_PORT, IS_LATER_PASS, InstanceType
 from tasuki.p4.statements import Assign, SetInvalid, SetValid, Statement
 
 _WAY = "way"
@@ -45,21 +45,21 @@ _START = f"{ADDED_PREFIX}start"
 
 
 @dataclass(frozen=True, slots=True)
-class Way:
+class PassKind:
     """A way to need another pass: what the packet will then be, and the fields that it keeps."""
 
-    instance: Instance
+    instance: InstanceType
     fields: tuple[Field, ...]
 
 
 class Envelopes:
     """`framed` are the headers that an egress clone can have in its frame, in their order there."""
 
-    def __init__(self, program: Program, ways: Sequence[Way], framed: Sequence[str]) -> None:
+    def __init__(self, program: Program, ways: Sequence[PassKind], framed: Sequence[str]) -> None:
         self._program = program
         self.ways = list(dict.fromkeys(ways))
         self._way_bits = (len(self.ways) - 1).bit_length() if self.ways else 0
-        self._framed = framed if any(way.instance is Instance.EGRESS_CLONE for way in ways) else ()
+        self._framed = framed if any(way.instance is InstanceType.EGRESS_CLONE for way in ways) else ()
         self._has_turns = parses_clones_again(program)
         self._layouts = {_TURN: _padded({_IS_IDLE: FieldType(1)})} if self._has_turns else {}
         self._layouts |= {str(number): self._layout(way) for number, way in enumerate(self.ways)}
@@ -82,17 +82,19 @@ class Envelopes:
         """Return the headers that go in front of the program's own."""
         return [OUTGOING_ENVELOPE + name for name in self._layouts]
 
-    def pack(self, way: Way, values: Sequence[Expression]) -> list[Statement]:
+    def pack(self, way: PassKind, values: Sequence[Expression]) -> list[Statement]:
         """Put an envelope on the packet, with a value for each of the way's fields."""
         number = self.ways.index(way)
         header, listing = f"{OUTGOING_ENVELOPE}{number}", OUTGOING_ENVELOPE + _LISTING
         body: list[Statement] = [SetValid(header)]
         if self._has_turns:
-            body += self.turn(is_idle=Const(0) if way.instance is Instance.UNPARSED_CLONE else IS_LATER_PASS)
+            body += self.turn(
+                is_idle=Const(0) if way.instance is InstanceType.UNPARSED_CLONE else IS_LATER_PASS
+            )
         if self._way_bits:
             body.append(Assign(Field(header, _WAY), Const(number)))
         body += [Assign(Field(header, _slot(i)), value) for i, value in enumerate(values)]
-        if way.instance is Instance.EGRESS_CLONE and self._framed:
+        if way.instance is InstanceType.EGRESS_CLONE and self._framed:
             body.append(SetValid(listing))
             body += [Assign(Field(listing, _slot(i)), valid(name)) for i, name in enumerate(self._framed)]
             body += [Assign(Field(listing, name), Field(_LENGTHS, name)) for name in self.lengths]
@@ -109,15 +111,15 @@ class Envelopes:
         header = INCOMING_ENVELOPE + _TURN
         return op("and", valid(header), op("==", Field(header, _IS_IDLE), 1))
 
-    def mark(self, way: Way) -> Statement:
+    def mark(self, way: PassKind) -> Statement:
         """Send the packet to `PASS_PORT`, with nothing in its envelope."""
         return SetValid(f"{OUTGOING_ENVELOPE}{self.ways.index(way)}")
 
-    def incoming(self, way: Way) -> str:
+    def incoming(self, way: PassKind) -> str:
         """Return the header that is valid in a packet which has come by this way."""
         return f"{INCOMING_ENVELOPE}{self.ways.index(way)}"
 
-    def received(self, way: Way) -> dict[Field, Field]:
+    def received(self, way: PassKind) -> dict[Field, Field]:
         """Map each of the way's fields to where its envelope has it."""
         return {field: Field(self.incoming(way), _slot(i)) for i, field in enumerate(way.fields)}
 
@@ -162,15 +164,15 @@ class Envelopes:
             steps.append(step)
         return replace(state, steps=tuple(steps))
 
-    def _layout(self, way: Way) -> dict[str, FieldType]:
+    def _layout(self, way: PassKind) -> dict[str, FieldType]:
         layout = {_WAY: FieldType(self._way_bits)} if self._way_bits else {}
         for i, field in enumerate(way.fields):
             layout[_slot(i)] = self._program.type_of(field)
         return _padded(layout)
 
-    def _opening(self, way: Way, name: str, fix_length: bool) -> ParserState:
+    def _opening(self, way: PassKind, name: str, fix_length: bool) -> ParserState:
         """A clone's fields are unpacked only in ingress, after the switch has set its own."""
-        is_clone = way.instance is Instance.EGRESS_CLONE
+        is_clone = way.instance is InstanceType.EGRESS_CLONE
         names = [str(self.ways.index(way)), *([_LISTING] if is_clone and self._framed else [])]
         steps: list[ParserStep] = [Extract(INCOMING_ENVELOPE + each) for each in names]
         if fix_length:
@@ -179,7 +181,7 @@ class Envelopes:
             steps.append(Assign(PACKET_LENGTH, op("-", PACKET_LENGTH, size_bytes)))
         if is_clone:
             return ParserState(name, tuple(steps), default=f"{_START}.has_0" if self._framed else None)
-        if way.instance is Instance.UNPARSED_CLONE:
+        if way.instance is InstanceType.UNPARSED_CLONE:
             steps.append(Assign(INGRESS_PORT, self.received(way)[FIRST_PORT]))
             return ParserState(name, tuple(steps), default=self._program.parser.start)
         steps += [Assign(INGRESS_PORT, Const(0)), Assign(INSTANCE_TYPE, Const(way.instance.value))]

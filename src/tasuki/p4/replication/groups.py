@@ -34,14 +34,14 @@ _COPY = "copy"
 _UNCHANGED = "unchanged"
 
 
-class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class GroupReplica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One copy. The program sees `instance` as egress_rid."""
 
     egress_port: Annotated[int, msgspec.Meta(ge=0, lt=1 << PORT.bits)]
     instance: Annotated[int, msgspec.Meta(ge=0, lt=1 << INSTANCE.bits)] = 0
 
 
-_Replicas = Annotated[tuple[Replica, ...], msgspec.Meta(max_length=MOST_REPLICAS)]
+_Replicas = Annotated[tuple[GroupReplica, ...], msgspec.Meta(max_length=MOST_REPLICAS)]
 
 
 class MulticastGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -99,7 +99,7 @@ def entity_in(table: str, row: Entry) -> MulticastGroup | CloneSession:
     """The inverse of `rows_for`."""
     (number,) = (match.value for match in row.match if isinstance(match, Masked))
     copies = [call.arguments for call in row.calls if call.action == _COPY]
-    replicas = tuple(Replica(*arguments[:2]) for arguments in copies)
+    replicas = tuple(GroupReplica(*arguments[:2]) for arguments in copies)
     if table == MULTICAST_GROUPS:
         return MulticastGroup(number, replicas)
     return CloneSession(number, replicas, packet_length_bytes=copies[0][2] if copies else 0)

@@ -34,7 +34,7 @@ LATER_CLONES = f"{ADDED_PREFIX}later_clones"
 """A program loaded without this feature loses the ingress clones of later passes, counted as `clone_lost`."""
 
 
-class Instance(enum.IntEnum):
+class InstanceType(enum.IntEnum):
     """simple_switch's values of instance_type, and two that no program sees."""
 
     NORMAL = 0

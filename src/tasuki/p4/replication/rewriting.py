@@ -19,7 +19,7 @@ from dataclasses import replace
 from tasuki.errors import UnsupportedError
 from tasuki.p4.access import arrays
 from tasuki.p4.expressions import VALID, Const, Expression, Field, Param, op, valid
-from tasuki.p4.faults import Place
+from tasuki.p4.faults import ErrorContext
 from tasuki.p4.program import (
     ADDED_PREFIX,
     DROP_PORT,
@@ -34,16 +34,16 @@ from tasuki.p4.program import (
     PACKET_LENGTH,
     PRIORITY,
     STANDARD_METADATA,
+    ControlFlow,
     FieldType,
     Header,
     Node,
-    Pipeline,
     Program,
     Table,
 )
 from tasuki.p4.replication import groups, usage
 from tasuki.p4.replication.editing import PipelineEditor
-from tasuki.p4.replication.envelopes import Envelopes, Way
+from tasuki.p4.replication.envelopes import Envelopes, PassKind
 from tasuki.p4.replication.frames import check_frame_can_be_rebuilt, headers_of_the_frame
 from tasuki.p4.replication.requests import (
     CLONE,
@@ -55,7 +55,7 @@ from tasuki.p4.replication.requests import (
     RESUBMIT,
     SESSION,
     SESSION_BITS,
-    Instance,
+    InstanceType,
     lists_asked_for,
     source_of_request,
 )
@@ -110,7 +110,7 @@ def _with_own_metadata(program: Program, lists: FieldLists) -> Program:
     bits = dict.fromkeys((CLONE, RESUBMIT, RECIRCULATE), max(1, len(lists).bit_length()))
     bits |= dict.fromkeys((_IS_TRUNCATED, _LEFT_INGRESS, _LEFT_EGRESS, _SKIPS_CHECKSUMS), 1)
     bits |= {_PORT: groups.PORT.bits, _RID: groups.INSTANCE.bits, _CLONE_BYTES: groups.LENGTH.bits}
-    bits |= {SESSION: SESSION_BITS, _INSTANCE: max(Instance).bit_length(), _MOST_BYTES: 32}
+    bits |= {SESSION: SESSION_BITS, _INSTANCE: max(InstanceType).bit_length(), _MOST_BYTES: 32}
     bits |= {_ARRIVAL_BYTES: program.bits(PACKET_LENGTH), _NEXT_CLONE_BYTES: groups.LENGTH.bits}
     header = Header(COPY, {field.name: FieldType(width) for field, width in bits.items()}, metadata=True)
     standard = program.headers[STANDARD_METADATA]
@@ -163,7 +163,7 @@ class _Rewriter:
             self._spare_fields[IS_LATER_PASS.name] = FieldType(1)
         if self._minds_drop_port:
             self._spare_fields[_IS_FOR_DROP_PORT.name] = FieldType(1)
-        with Place("at", source_of_request(CLONE, egress)):
+        with ErrorContext("at", source_of_request(CLONE, egress)):
             framed = self._framed() if self._egress_clones else ()
         self._stash = self._new_stash() if WHOLE_ENVELOPES in without else None
         if self._stash:
@@ -173,7 +173,7 @@ class _Rewriter:
             )
         self._envelopes = Envelopes(program, list(self._ways()), framed)
         if self._resubmissions:
-            with Place("at", source_of_request(RESUBMIT, ingress)):
+            with ErrorContext("at", source_of_request(RESUBMIT, ingress)):
                 check_frame_can_be_rebuilt(program)
 
     def rewritten(self) -> Program:
@@ -211,9 +211,9 @@ class _Rewriter:
         states = list(program.parser.states.values())
         return usage.state_steered_by(differing - {PACKET_LENGTH}, states, program) is not None
 
-    def _ways(self) -> Iterator[Way]:
-        yield from (self._way_back(Instance.RESUBMITTED, number) for number in self._resubmissions)
-        yield from (self._way_back(Instance.RECIRCULATED, number) for number in self._recirculations)
+    def _ways(self) -> Iterator[PassKind]:
+        yield from (self._way_back(InstanceType.RESUBMITTED, number) for number in self._resubmissions)
+        yield from (self._way_back(InstanceType.RECIRCULATED, number) for number in self._recirculations)
         yield from map(self._egress_clone_way, self._egress_clones)
         yield from map(self._unparsed_clone_way, self._ingress_clones if self._parses_clones else ())
 
@@ -224,9 +224,9 @@ class _Rewriter:
                 raise UnsupportedError(f"preserving {field} in a copy or a further pass is not supported")
         return fields
 
-    def _way_back(self, instance: Instance, number: int) -> Way:
+    def _way_back(self, instance: InstanceType, number: int) -> PassKind:
         preserved = self._preserved(number, self._read_anywhere - {INSTANCE_TYPE, PACKET_LENGTH})
-        return Way(instance, (*preserved, *self._always_kept))
+        return PassKind(instance, (*preserved, *self._always_kept))
 
     def _from_the_session(self) -> list[Field]:
         return [_PORT, _CLONE_BYTES, *([_RID] if self._rid in self._read_in_egress else [])]
@@ -235,13 +235,13 @@ class _Rewriter:
         emitted = (field for name in self._program.deparser for field in self._fields_of(name))
         return self._preserved(number, self._read_in_egress.union(emitted) - _SET_BY_THE_QUEUE - {self._rid})
 
-    def _unparsed_clone_way(self, number: int) -> Way:
+    def _unparsed_clone_way(self, number: int) -> PassKind:
         kept = self._kept_by_ingress_clone(number)
-        return Way(Instance.UNPARSED_CLONE, (*self._from_the_session(), *kept, FIRST_PORT))
+        return PassKind(InstanceType.UNPARSED_CLONE, (*self._from_the_session(), *kept, FIRST_PORT))
 
-    def _egress_clone_way(self, number: int) -> Way:
+    def _egress_clone_way(self, number: int) -> PassKind:
         kept = TICKET if self._stash else self._kept_by_egress_clone(number)
-        return Way(Instance.EGRESS_CLONE, (*self._from_the_session(), *kept, *self._always_kept))
+        return PassKind(InstanceType.EGRESS_CLONE, (*self._from_the_session(), *kept, *self._always_kept))
 
     def _kept_by_egress_clone(self, number: int) -> list[Field]:
         """Return the fields that an egress clone needs.
@@ -278,7 +278,7 @@ class _Rewriter:
 
     # Ingress
 
-    def _ingress(self) -> Pipeline:
+    def _ingress(self) -> ControlFlow:
         editor = PipelineEditor("ingress")
         ending = self._clone_in_ingress(editor, self._resubmit(editor, self._multicast(editor)))
         start = editor.embed(self._program.ingress, self._replace_statement, _LEFT_INGRESS, ending)
@@ -287,12 +287,12 @@ class _Rewriter:
         start = editor.do(self._envelopes.discard(), start)
         for way in self._envelopes.ways:
             came_this_way = valid(self._envelopes.incoming(way))
-            if way.instance in (Instance.EGRESS_CLONE, Instance.UNPARSED_CLONE):
+            if way.instance in (InstanceType.EGRESS_CLONE, InstanceType.UNPARSED_CLONE):
                 start = editor.branch(came_this_way, self._receive_clone(editor, way), start)
-            if self._tells_later_clones_apart and way.instance is not Instance.UNPARSED_CLONE:
+            if self._tells_later_clones_apart and way.instance is not InstanceType.UNPARSED_CLONE:
                 start = editor.do_if(came_this_way, [Assign(IS_LATER_PASS, Const(1))], start)
         if self._parses_clones:
-            idling = editor.do(self._passing_egress_by(Instance.IDLE), None)
+            idling = editor.do(self._passing_egress_by(InstanceType.IDLE), None)
             start = editor.branch(self._envelopes.is_idle(), idling, start)
         if self._clones_measure_themselves:
             start = editor.do([Assign(_ARRIVAL_BYTES, PACKET_LENGTH)], start)
@@ -302,7 +302,7 @@ class _Rewriter:
         """Add the table of groups. The original packet is dropped, also if its group has no row."""
         if self._group is None:
             return None
-        body = [*self._sending_copy_to(Param(0)), *self._becoming(Instance.MULTICAST)]
+        body = [*self._sending_copy_to(Param(0)), *self._becoming(InstanceType.MULTICAST)]
         if self._rid:
             body.append(Assign(self._rid, Param(1)))
         table = editor.add(groups.groups_table(self._group, body, None))
@@ -311,13 +311,13 @@ class _Rewriter:
     def _resubmit(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
         if not self._resubmissions:
             return otherwise
-        kept = {f for n in self._resubmissions for f in self._way_back(Instance.RESUBMITTED, n).fields}
+        kept = {f for n in self._resubmissions for f in self._way_back(InstanceType.RESUBMITTED, n).fields}
         body: list[Statement] = [Assign(self._spare("kept", field), field) for field in sorted(kept)]
         body += [restoring for _, restoring in self._notes()]
-        body += self._passing_egress_by(Instance.RESUBMITTED)
+        body += self._passing_egress_by(InstanceType.RESUBMITTED)
         return editor.branch(op("!=", RESUBMIT, 0), editor.do(body, None), otherwise)
 
-    def _passing_egress_by(self, instance: Instance) -> list[Statement]:
+    def _passing_egress_by(self, instance: InstanceType) -> list[Statement]:
         priority = self._program.intrinsic(PRIORITY)
         return [_send_to(0), *self._becoming(instance), *([Assign(priority, _ZERO)] if priority else [])]
 
@@ -333,17 +333,17 @@ class _Rewriter:
         all_preserved = sorted({field for fields in preserved.values() for field in fields})
         body: list[Statement] = [Assign(self._spare("kept", field), field) for field in all_preserved]
         body += [restoring for _, restoring in self._notes()]
-        afresh = [*self._forgetting_metadata(), *self._addressing_clone(Instance.INGRESS_CLONE)]
+        afresh = [*self._forgetting_metadata(), *self._addressing_clone(InstanceType.INGRESS_CLONE)]
         if self._tells_later_clones_apart:
-            to_be_parsed = editor.do(self._passing_egress_by(Instance.UNPARSED_CLONE), None)
+            to_be_parsed = editor.do(self._passing_egress_by(InstanceType.UNPARSED_CLONE), None)
             start = editor.do(body, editor.branch(IS_LATER_PASS, to_be_parsed, editor.do(afresh, start)))
         else:
             start = editor.do([*body, *afresh], start)
         return _looking_up_session(editor, INGRESS_SESSIONS, self._program.ingress, start, otherwise)
 
-    def _receive_clone(self, editor: PipelineEditor, way: Way) -> str | None:
+    def _receive_clone(self, editor: PipelineEditor, way: PassKind) -> str | None:
         received = self._envelopes.received(way)
-        instance = Instance.INGRESS_CLONE if way.instance is Instance.UNPARSED_CLONE else way.instance
+        instance = InstanceType.INGRESS_CLONE if way.instance is InstanceType.UNPARSED_CLONE else way.instance
         addressing = editor.do(self._addressing_clone(instance), None)
         return editor.do(self._forgetting_metadata(), _restoring(editor, received, addressing))
 
@@ -377,7 +377,7 @@ class _Rewriter:
         stale = (f for f in self._read_in_egress - _SET_BY_THE_QUEUE if headers[f.header].metadata)
         return [Assign(field, _ZERO) for field in sorted(stale) if not self._program.type_of(field).varbit]
 
-    def _addressing_clone(self, instance: Instance) -> list[Statement]:
+    def _addressing_clone(self, instance: InstanceType) -> list[Statement]:
         rid = [Assign(self._rid, _RID)] if self._rid and self._rid in self._read_in_egress else []
         return [*self._sending_copy_to(_PORT), *rid, *self._becoming(instance)]
 
@@ -390,14 +390,14 @@ class _Rewriter:
             Assign(EGRESS_SPEC, op("?", is_drop_port, 0, port)),
         ]
 
-    def _becoming(self, instance: Instance) -> list[Statement]:
+    def _becoming(self, instance: InstanceType) -> list[Statement]:
         """A copy inherits no request to recirculate, and no truncation."""
         stale = [RECIRCULATE] * bool(self._recirculations) + [_IS_TRUNCATED] * self._truncates
         return [Assign(_INSTANCE, Const(instance.value)), *(Assign(field, _ZERO) for field in stale)]
 
     # Egress
 
-    def _egress(self) -> Pipeline:
+    def _egress(self) -> ControlFlow:
         editor = PipelineEditor("egress")
         ending = self._truncate(editor)
         if self._minds_drop_port:
@@ -407,9 +407,11 @@ class _Rewriter:
         if self._stash:
             restored = _restoring(editor, self._stash.fetched(), start)
             checked = editor.branch(self._stash.is_intact(), restored, self._give_up_clone(editor))
-            start = editor.branch(_is(Instance.EGRESS_CLONE), editor.do(self._stash.fetch(), checked), start)
+            start = editor.branch(
+                _is(InstanceType.EGRESS_CLONE), editor.do(self._stash.fetch(), checked), start
+            )
         if self._clones_measure_themselves:
-            is_clone = op("or", _is(Instance.INGRESS_CLONE), _is(Instance.EGRESS_CLONE))
+            is_clone = op("or", _is(InstanceType.INGRESS_CLONE), _is(InstanceType.EGRESS_CLONE))
             start = editor.do_if(is_clone, [Assign(PACKET_LENGTH, _ARRIVAL_BYTES)], start)
         if self._minds_drop_port and EGRESS_PORT in self._read_in_egress:
             start = editor.do_if(_IS_FOR_DROP_PORT, [Assign(EGRESS_PORT, Const(DROP_PORT))], start)
@@ -417,13 +419,15 @@ class _Rewriter:
         opening += [Assign(CLONE, _ZERO)] * bool(self._egress_clones)
         start = editor.do(opening, start)
         if self._resubmissions:
-            start = editor.branch(op("not", _is(Instance.RESUBMITTED)), start, self._pack_resubmitted(editor))
+            start = editor.branch(
+                op("not", _is(InstanceType.RESUBMITTED)), start, self._pack_resubmitted(editor)
+            )
         if self._parses_clones:
-            start = editor.branch(_is(Instance.UNPARSED_CLONE), self._pack_unparsed_clone(editor), start)
+            start = editor.branch(_is(InstanceType.UNPARSED_CLONE), self._pack_unparsed_clone(editor), start)
             going_on = [Assign(_SKIPS_CHECKSUMS, Const(1)), *self._envelopes.turn(is_idle=_ZERO)]
-            start = editor.branch(_is(Instance.IDLE), editor.do(going_on, None), start)
+            start = editor.branch(_is(InstanceType.IDLE), editor.do(going_on, None), start)
         elif self._drops_later_clones:
-            start = editor.branch(_is(Instance.UNPARSED_CLONE), self._give_up_clone(editor), start)
+            start = editor.branch(_is(InstanceType.UNPARSED_CLONE), self._give_up_clone(editor), start)
         return editor.finish(start)
 
     def _give_up_clone(self, editor: PipelineEditor) -> str | None:
@@ -444,7 +448,7 @@ class _Rewriter:
     def _pack_resubmitted(self, editor: PipelineEditor) -> str | None:
         start = None
         for number in self._resubmissions:
-            way = self._way_back(Instance.RESUBMITTED, number)
+            way = self._way_back(InstanceType.RESUBMITTED, number)
             packing = self._envelopes.pack(way, [self._spare("kept", field) for field in way.fields])
             start = editor.do_if(op("==", RESUBMIT, number), packing, start)
         return editor.do([Assign(_SKIPS_CHECKSUMS, Const(1))], start)
@@ -460,7 +464,7 @@ class _Rewriter:
     def _recirculate(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
         start = otherwise
         for number in self._recirculations:
-            way = self._way_back(Instance.RECIRCULATED, number)
+            way = self._way_back(InstanceType.RECIRCULATED, number)
             packed = editor.do(self._envelopes.pack(way, way.fields), None)
             start = editor.branch(op("==", RECIRCULATE, number), packed, start)
         return start
@@ -521,7 +525,7 @@ def _restoring(
 
 
 def _looking_up_session(
-    editor: PipelineEditor, name: str, asking: Pipeline, clone: str | None, original: str | None
+    editor: PipelineEditor, name: str, asking: ControlFlow, clone: str | None, original: str | None
 ) -> str | None:
     """An egress clone's length has a field of its own, so the original's truncation need not wait for it."""
     length = _NEXT_CLONE_BYTES if name == EGRESS_SESSIONS else _CLONE_BYTES
@@ -539,5 +543,5 @@ def _send_to(port: int) -> Statement:
     return Assign(EGRESS_SPEC, Const(port))
 
 
-def _is(instance: Instance) -> Expression:
+def _is(instance: InstanceType) -> Expression:
     return op("==", _INSTANCE, instance.value)

@@ -19,7 +19,7 @@ from tasuki.p4.replication.requests import SESSION, SESSION_BITS
 from tasuki.p4.signatures import KeySignature, TableSignature
 
 
-class _File(msgspec.Struct):
+class _ReplicationFile(msgspec.Struct):
     multicast_group_entries: list[MulticastGroup] = []
     clone_session_entries: list[CloneSession] = []
 
@@ -38,7 +38,11 @@ def unused_tables(wanted: Container[str]) -> dict[str, TableSignature]:
 def unused_rows(document: Document | None, tables: Iterable[str]) -> dict[str, TableEntries]:
     """Return the rows that an entries file has for the given unused tables."""
     rows: dict[str, list[Entry]] = {name: [] for name in tables}
-    file = decode(document, _File, MAX_DEPLOYMENT_BYTES) if rows and document is not None else _File()
+    file = (
+        decode(document, _ReplicationFile, MAX_DEPLOYMENT_BYTES)
+        if rows and document is not None
+        else _ReplicationFile()
+    )
     entities: list[MulticastGroup | CloneSession] = [
         *file.multicast_group_entries,
         *file.clone_session_entries,

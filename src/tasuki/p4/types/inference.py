@@ -18,7 +18,7 @@ from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.unnamed import name_direct_counters
-from tasuki.p4.faults import Place, decode
+from tasuki.p4.faults import ErrorContext, decode
 from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.p4.program import CORE_ERRORS
 from tasuki.p4.types.description import (
@@ -34,8 +34,8 @@ from tasuki.p4.types.description import (
     UnnamedMembers,
     ValueType,
 )
-from tasuki.p4.types.shape import Conditional, Entry, Program, Statement
-from tasuki.p4.types.uses import Group, Uses, digits_of, number_in
+from tasuki.p4.types.shape import ConditionalShape, EntryShape, ProgramShape, Statement
+from tasuki.p4.types.uses import TypeGroup, Uses, digits_of, number_in
 
 _MADE_UP_NAME = re.compile(rb'"(?:tbl_|node_)[^"]*"')
 
@@ -56,8 +56,8 @@ class Declarations:
 
 def describe(program: bytes, declared: Declarations) -> Types:
     """Raises `InputError` only for JSON of another shape. What makes no sense in it is passed over."""
-    with Place("program"):
-        raw = decode(program, Program)
+    with ErrorContext("program"):
+        raw = decode(program, ProgramShape)
         enums = _enums(raw, declared)
     by_holder = {**declared.holders, **raw.declared_types.holders}
     uses = Uses(raw, by_holder, declared.digests)
@@ -103,7 +103,7 @@ def describe(program: bytes, declared: Declarations) -> Types:
     )
 
 
-def _enums(raw: Program, declared: Declarations) -> dict[str, Enum]:
+def _enums(raw: ProgramShape, declared: Declarations) -> dict[str, Enum]:
     listed = {each.name: each.entries for each in raw.enums} | {ERROR: raw.errors}
     enums = {name: Enum({member: f"{n:x}" for member, n in entries}) for name, entries in listed.items()}
     enums |= {**declared.enums, **raw.declared_types.enums}
@@ -121,9 +121,9 @@ class _Typing:
         self._by_width = defaultdict[int, list[str]](list)
         for name in sorted(enums):
             self._by_width[enums[name].bits].append(name)
-        self._found: dict[Group, ValueType] = {}
+        self._found: dict[TypeGroup, ValueType] = {}
 
-    def of(self, group: Group, bits: int, declared: str | None = None) -> ValueType:
+    def of(self, group: TypeGroup, bits: int, declared: str | None = None) -> ValueType:
         if (found := self._found.get(group)) is None:
             found = self._found[group] = self._inferred(group, bits)
         if declared in (SIGNED, UNSIGNED):
@@ -134,7 +134,7 @@ class _Typing:
             return ValueType(sign, (declared,), is_proven=True, constants=found.constants)
         return found
 
-    def _inferred(self, group: Group, bits: int) -> ValueType:
+    def _inferred(self, group: TypeGroup, bits: int) -> ValueType:
         sign, names = _sign(group), self._by_width.get(bits)
         if not names:
             return ValueType(sign)
@@ -150,7 +150,7 @@ class _Typing:
         return ValueType(sign, () if group.meets_a_literal else possible, constants=constants)
 
 
-def _unnamed_members(group: Group, bits: int, listed: Sequence[Enum]) -> UnnamedMembers | None:
+def _unnamed_members(group: TypeGroup, bits: int, listed: Sequence[Enum]) -> UnnamedMembers | None:
     """A `listed` enum counts only if it has every assigned number. p4c's P4Info leaves out negative ones."""
     if not 0 < bits <= MAX_FIELD_BITS:
         return None
@@ -169,21 +169,21 @@ def _unnamed_members(group: Group, bits: int, listed: Sequence[Enum]) -> Unnamed
     return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16], is_listed, sites)
 
 
-def _sign(group: Group) -> Sign:
+def _sign(group: TypeGroup) -> Sign:
     signs = group.signs | {"signed" if n == SIGNED else "unsigned" for n in group.names & {SIGNED, UNSIGNED}}
     if {"signed", "unsigned"} <= signs:  # p4c writes no such program.
         return "cast"
     return next((each for each in ("signed", "unsigned", "cast") if each in signs), "unseen")
 
 
-def _code(raw: Program, uses: Uses, types: _Typing) -> str:
+def _code(raw: ProgramShape, uses: Uses, types: _Typing) -> str:
     """Digest a program, which this spoils, without its quotes and the names that p4c made of line numbers."""
     for group, bits in uses.groups():
         for _, constant in group.constants if group.constants and types.of(group, bits).enums else ():
             setattr(constant, "key" if isinstance(constant, schema.Match) else "value", None)
     tables = [table for pipeline in raw.pipelines for table in pipeline.tables]
     tests = [test for pipeline in raw.pipelines for test in pipeline.conditionals]
-    quoting: list[Conditional | Entry | Statement] = [*tests]
+    quoting: list[ConditionalShape | EntryShape | Statement] = [*tests]
     quoting += (entry for table in tables for entry in table.entries)
     quoting += (primitive for action in raw.actions for primitive in action.primitives)
     for each in quoting:

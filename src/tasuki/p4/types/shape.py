@@ -27,35 +27,35 @@ class Statement(Operand, gc=False):
     source_info: _Quote | None = None
 
 
-class Action(Struct):
+class ActionShape(Struct):
     name: schema.Name
     id: int
-    runtime_data: list[schema.Parameter] = []
+    runtime_data: list[schema.ParameterJson] = []
     primitives: list[Statement] = []
 
 
-class Entry(schema.Entry):
+class EntryShape(schema.EntryJson):
     source_info: _Quote | None = None
 
 
-class Table(Struct):
+class TableShape(Struct):
     name: schema.Name
-    key: list[schema.Key] = []
+    key: list[schema.KeyJson] = []
     action_ids: list[int] | None = None
     next_tables: dict[str, str | None] = {}
     base_default_next: str | None = None
-    default_entry: schema.Call | None = None
-    entries: list[Entry] = []
+    default_entry: schema.CallJson | None = None
+    entries: list[EntryShape] = []
 
 
-class Conditional(schema.Conditional):
+class ConditionalShape(schema.ConditionalJson):
     source_info: _Quote | None = None
 
 
-class _Pipeline(Struct):
+class _PipelineShape(Struct):
     init_table: str | None = None
-    tables: list[Table] = []
-    conditionals: list[Conditional] = []
+    tables: list[TableShape] = []
+    conditionals: list[ConditionalShape] = []
 
 
 class _Enum(Struct):
@@ -67,16 +67,16 @@ class _Meta(Struct):
     compiler: str = ""
 
 
-class Program(Struct):
+class ProgramShape(Struct):
     header_types: list[schema.HeaderType] = []
-    headers: list[schema.Header] = []
-    parsers: list[schema.Parser] = []
-    actions: list[Action] = []
-    pipelines: list[_Pipeline] = []
-    register_arrays: list[schema.Array] = []
-    counter_arrays: list[schema.Array] = []
-    meter_arrays: list[schema.Array] = []
-    learn_lists: list[schema.LearnList] = []
+    headers: list[schema.HeaderJson] = []
+    parsers: list[schema.ParserJson] = []
+    actions: list[ActionShape] = []
+    pipelines: list[_PipelineShape] = []
+    register_arrays: list[schema.ArrayJson] = []
+    counter_arrays: list[schema.ArrayJson] = []
+    meter_arrays: list[schema.ArrayJson] = []
+    learn_lists: list[schema.LearnListJson] = []
     enums: list[_Enum] = []
     errors: list[tuple[schema.Name, schema.Size]] = []
     meta: _Meta = msgspec.field(default_factory=_Meta, name="__meta__")

@@ -10,7 +10,7 @@ from collections.abc import Container
 
 import msgspec
 
-from tasuki.p4.types.shape import Program
+from tasuki.p4.types.shape import ProgramShape
 
 _DOTTED_NAME = re.compile(r"(?<![\w.\]])[A-Za-z_]\w*\.(\w+)\b(?![.(\[])")
 
@@ -20,7 +20,7 @@ def may_name_a_member(quote: str, fields: Container[str]) -> bool:
     return quote.endswith(" ...") or any(name not in fields for name in _DOTTED_NAME.findall(quote))
 
 
-def guards_of_statements(raw: Program) -> dict[int, str]:
+def guards_of_statements(raw: ProgramShape) -> dict[int, str]:
     """Say what leads to each action that p4c has made of statements outside actions, by its id."""
     leading_to, guards = defaultdict[str | None, list[str]](list), dict[int, str]()
     for pipeline in raw.pipelines:

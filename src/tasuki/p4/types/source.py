@@ -47,7 +47,10 @@ _CASTS = re.compile(r"^(\([\w<>]+\))+")
 
 def with_declared_types(program: bytes, printed: str) -> bytes:
     """A program whose holders have only unsigned numbers, and seem to have no enum, is left as it is."""
-    declared, document = _Reader().read(printed), msgspec.json.decode(program, type=dict[str, msgspec.Raw])
+    declared, document = (
+        _SourceReader().read(printed),
+        msgspec.json.decode(program, type=dict[str, msgspec.Raw]),
+    )
     has_enums = bool(msgspec.json.decode(document.get("enums", b"[]")) or _ENUM_OR_ERROR.search(printed))
     if not has_enums and set(declared.holders.values()) <= {UNSIGNED} and not _seems_to_have_members(program):
         return program
@@ -58,7 +61,7 @@ def _seems_to_have_members(program: bytes) -> bool:
     return any(each.unnamed for each in describe(program, Declarations()).values.values())
 
 
-class _Reader:
+class _SourceReader:
     def __init__(self) -> None:
         self._aliases: dict[str, str] = {}
         self._enums: dict[str, Enum] = {}

@@ -27,7 +27,14 @@ from tasuki.p4.types.description import (
     register_holder,
     value_set_holder,
 )
-from tasuki.p4.types.shape import Action, Conditional, Entry, Program, Statement, Table
+from tasuki.p4.types.shape import (
+    ActionShape,
+    ConditionalShape,
+    EntryShape,
+    ProgramShape,
+    Statement,
+    TableShape,
+)
 from tasuki.p4.types.sites import guards_of_statements, may_name_a_member
 
 _Place = str | tuple[str, str]
@@ -63,7 +70,7 @@ class MemberUse(NamedTuple):
 
 
 @dataclass(slots=True, eq=False)
-class Group:
+class TypeGroup:
     """Places of one type, and what is known of that type. Their `constants` are in the program's order."""
 
     places: list[_Place]
@@ -83,11 +90,11 @@ class Uses:
     """Sorts a program's places into groups of one type."""
 
     def __init__(
-        self, raw: Program, by_holder: Mapping[str, str], digests: Mapping[str, Sequence[str]]
+        self, raw: ProgramShape, by_holder: Mapping[str, str], digests: Mapping[str, Sequence[str]]
     ) -> None:
         self.bits: dict[_Place, int] = {}
         self.holders: list[str] = []
-        self._groups: dict[_Place, Group] = {}
+        self._groups: dict[_Place, TypeGroup] = {}
         self._parameters: list[str] = []
         self._constant_count = 0
         self._quoted: dict[tuple[str, int], dict[str, str]] = {}
@@ -98,7 +105,7 @@ class Uses:
         self._is_from_p4c = "p4c" in raw.meta.compiler
         self._site, self._ordinal = "", 0
         self._casts: dict[_Place, _Place] = {}
-        self._constant_indexes: dict[str, Group] = {}
+        self._constant_indexes: dict[str, TypeGroup] = {}
         self.cast_to_index = defaultdict[str, list[_Place]](list)
         """For an array's index, the places that are cast to it."""
         self.group(_PARSER_ERROR).names.add(ERROR)
@@ -134,9 +141,9 @@ class Uses:
             if holder in self.bits:
                 self.group(holder).names.add(name)
 
-    def group(self, place: _Place) -> Group:
+    def group(self, place: _Place) -> TypeGroup:
         if (group := self._groups.get(place)) is None:
-            group = self._groups[place] = Group([place])
+            group = self._groups[place] = TypeGroup([place])
             header, fields = self._headers.get(place[0], (None, {}))
             if header and not isinstance(place, str) and (declared := fields.get(place[1])):
                 self.bits[place] = 0 if declared.bits == "*" else declared.bits
@@ -145,7 +152,7 @@ class Uses:
                 group.is_a_number = bool(declared.signed) or is_standard or not header.metadata
         return group
 
-    def groups(self) -> Iterator[tuple[Group, int]]:
+    def groups(self) -> Iterator[tuple[TypeGroup, int]]:
         """Yield each group once, with its width."""
         for place, group in self._groups.items():
             if group.places[0] == place:
@@ -164,7 +171,7 @@ class Uses:
     def holds_parser_error(self) -> bool:
         return any(isinstance(place, str) for place in self.group(_PARSER_ERROR).places)
 
-    def _add_holder(self, holder: str, bits: int) -> Group:
+    def _add_holder(self, holder: str, bits: int) -> TypeGroup:
         if holder not in self.bits:
             self.holders.append(holder)
             self.bits[holder] = bits
@@ -180,16 +187,16 @@ class Uses:
         """Name the site of the constants that follow, or give "" if they are shown to be no members."""
         self._site, self._ordinal = site if self._is_from_p4c else "", 0
 
-    def _begin_quoted(self, part: Statement | Conditional | Entry, within: str = "") -> None:
+    def _begin_quoted(self, part: Statement | ConditionalShape | EntryShape, within: str = "") -> None:
         quote = part.source_info.source_fragment[:_LONGEST_QUOTE] if part.source_info else ""
         self._begin(f"{within} {quote}" if may_name_a_member(quote, self._fields) else "")
 
-    def _note_site(self, group: Group, digits: object) -> None:
+    def _note_site(self, group: TypeGroup, digits: object) -> None:
         if self._site and (number := number_in(digits)) is not None:
             self._ordinal += 1
             group.sites.append((f"{self._site} {self._ordinal}", number))
 
-    def _read_state(self, state: schema.State) -> None:
+    def _read_state(self, state: schema.StateJson) -> None:
         for operation in state.parser_ops:
             is_wrapped = operation.op == "primitive" and operation.parameters
             if isinstance(inner := operation.parameters[0] if is_wrapped else operation, Operand):
@@ -214,7 +221,7 @@ class Uses:
                 rest, part = divmod(rest, 1 << max(bits, 0))
                 self._note_site(group, hex(part))
 
-    def _read_action(self, action: Action, guard: str) -> None:
+    def _read_action(self, action: ActionShape, guard: str) -> None:
         self._parameters = [parameter_holder(action.name, each.name) for each in action.runtime_data]
         for holder, parameter in zip(self._parameters, action.runtime_data, strict=True):
             self._add_holder(holder, parameter.bitwidth)
@@ -242,7 +249,7 @@ class Uses:
             declared_at = quote.line, quote.column, quote.source_fragment
             self.group(place).members.append(MemberUse(self._constant_count, action, number, declared_at))
 
-    def _read_table(self, table: Table, actions: Mapping[int, Action]) -> None:
+    def _read_table(self, table: TableShape, actions: Mapping[int, ActionShape]) -> None:
         repeats = Counter[str]()
         for position, key in enumerate(table.key):
             if isinstance(key.target, str):
@@ -287,7 +294,7 @@ class Uses:
             self._add_holder_of_field(holder, place)
             self.cast_to_index[holder] += [self._casts[place]] if place in self._casts else []
         elif index.type == "hexstr" and self._site:
-            self._note_site(self._constant_indexes.setdefault(holder, Group([])), index.value)
+            self._note_site(self._constant_indexes.setdefault(holder, TypeGroup([])), index.value)
 
     def _add_constant_indexes(self) -> None:
         """An index that is only ever a constant is of no enum unless its sites show one."""
@@ -362,7 +369,7 @@ class Uses:
             group.names.add(name)
 
     def _meet(
-        self, group: Group, constant: Operand | schema.Match | schema.Transition, name: str = ""
+        self, group: TypeGroup, constant: Operand | schema.Match | schema.Transition, name: str = ""
     ) -> None:
         self._constant_count += 1
         group.constants.append((self._constant_count, constant))
@@ -408,7 +415,9 @@ class Uses:
         return None
 
 
-def _quoted_name(read: Callable[[str], re.Match[str] | None], part: Statement | Conditional | Entry) -> str:
+def _quoted_name(
+    read: Callable[[str], re.Match[str] | None], part: Statement | ConditionalShape | EntryShape
+) -> str:
     """Return how a part of the source spells its one constant."""
     quote = part.source_info.source_fragment if part.source_info else ""
     found = read(quote) if 0 < len(quote) <= _LONGEST_QUOTE else None

@@ -2,13 +2,13 @@
 
 from tasuki.place.hosts.choice import Chooser, Shortage, Tactics, fewest_hops
 from tasuki.place.hosts.prices import Prices, crowded_switches
-from tasuki.place.hosts.room import Room, Site, idle_share_is_low, pack_cached, totals
+from tasuki.place.hosts.room import HostRoom, Site, idle_share_is_low, pack_cached, totals
 from tasuki.place.hosts.turns import succeed_in_turns
 
 __all__ = [
     "Chooser",
+    "HostRoom",
     "Prices",
-    "Room",
     "Shortage",
     "Site",
     "Tactics",

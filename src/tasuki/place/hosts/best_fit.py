@@ -5,7 +5,7 @@ Where hosts are chosen along the route, an early segment may take the only switc
 
 import numpy as np
 
-from tasuki.place.hosts.room import Room, Site
+from tasuki.place.hosts.room import HostRoom, Site
 from tasuki.place.model import Chain, ChainSegment, Copy
 from tasuki.place.network import Mask
 
@@ -18,7 +18,7 @@ def largest_first(chain: Chain) -> list[int]:
     )
 
 
-def take_best_fits(site: Site, room: Room, segment: ChainSegment, usable: Mask, count: int) -> list[Copy]:
+def take_best_fits(site: Site, room: HostRoom, segment: ChainSegment, usable: Mask, count: int) -> list[Copy]:
     """Books up to `count` new copies, each on the fullest switch. All but the first may be late."""
     fullness = np.where(usable, room.fullness(segment, evicting=True), np.inf)
     roomiest = np.argsort(fullness, kind="stable")[: min(_MOST_PACKINGS, (fullness <= 1).sum())]

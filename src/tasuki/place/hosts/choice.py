@@ -14,10 +14,10 @@ from numpy.typing import NDArray
 
 from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
-from tasuki.place.hosts.room import Room
+from tasuki.place.hosts.room import HostRoom
 from tasuki.place.model import Chain, Copies, Copy
-from tasuki.place.network import FAR, Vector, View
-from tasuki.place.routes import Traffic
+from tasuki.place.network import FAR, NetworkView, Vector
+from tasuki.place.routes import TrafficMatrix
 from tasuki.place.transit import Transit
 
 _SPARE_ON_HUB = 4.0
@@ -37,9 +37,9 @@ class Shortage:
     found: int
 
 
-def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dict[int, int]:
+def fewest_hops(view: NetworkView, chain: Chain, hosts: Sequence[Sequence[str]]) -> dict[int, int]:
     """For each port with demand, counts the switch visits of its longest route on the best of these hosts."""
-    traffic, visits = Traffic(chain), dict[int, int]()
+    traffic, visits = TrafficMatrix(chain), dict[int, int]()
     for port, demands in traffic.mbps.items():
         if not demands:
             continue
@@ -57,7 +57,7 @@ def _ranked(costs: Vector) -> NDArray[np.intp]:
     return np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
 
 
-def _hops_to(view: View, reached: Mapping[str, int], goals: Sequence[str]) -> int:
+def _hops_to(view: NetworkView, reached: Mapping[str, int], goals: Sequence[str]) -> int:
     """The least hops to the furthest goal, by way of one of the `reached` nodes, given with their hops."""
     return min(hops + max(view.hops(node, goal) for goal in goals) for node, hops in reached.items())
 
@@ -85,8 +85,8 @@ class Chooser:
 
     def __init__(
         self,
-        view: View,
-        room: Room,
+        view: NetworkView,
+        room: HostRoom,
         chain: Chain,
         prices: Prices,
         kept: Sequence[Sequence[Copy]],
@@ -102,7 +102,7 @@ class Chooser:
         self._tactics = tactics
         self._wanted = wanted or [chain.service.copies] * len(chain.segments)
         self._scale = _PRICE_WHEN_HOPS_BIND if tactics.hops_bind else 1.0
-        self._traffic = Traffic(chain)
+        self._traffic = TrafficMatrix(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
         self._second_wave = prices.waits.copy()
         kept_hosts = (copy.switch for copies in kept for copy in copies)

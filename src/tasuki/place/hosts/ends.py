@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tasuki.place.network import FAR, Vector, View
-from tasuki.place.routes import Traffic
+from tasuki.place.network import FAR, NetworkView, Vector
+from tasuki.place.routes import TrafficMatrix
 from tasuki.place.transit import Transit
 
 _MOST_PROFILES = 24
@@ -23,7 +23,7 @@ class Ends(NamedTuple):
     departure: Vector
 
 
-def mean_ends(transit: Transit, traffic: Traffic, mbps: Mbps) -> Ends:
+def mean_ends(transit: Transit, traffic: TrafficMatrix, mbps: Mbps) -> Ends:
     """Averages the hops over the ports, weighted by this demand. Where there is none, all count alike."""
     sent = {port: sum(demands.values()) for port, demands in mbps.items() if demands}
     received: dict[int, float] = {}
@@ -39,7 +39,7 @@ def mean_ends(transit: Transit, traffic: Traffic, mbps: Mbps) -> Ends:
     return Ends(mean(sent or every), mean(received or every))
 
 
-def worst_ends(view: View, traffic: Traffic, mbps: Mbps) -> Iterator[Ends]:
+def worst_ends(view: NetworkView, traffic: TrafficMatrix, mbps: Mbps) -> Iterator[Ends]:
     """Yields bounds on the longest route, each of which is exact for some first hosts.
 
     The longest route is not a sum of a term for the first host and one for the last. But it is once the

@@ -10,7 +10,7 @@ import numpy as np
 
 from tasuki.place.hosts.room import Site
 from tasuki.place.network import Mask, Vector
-from tasuki.place.routes import Traffic
+from tasuki.place.routes import TrafficMatrix
 from tasuki.place.transit import backbone, uplinks_of
 
 _SMALLEST_POOL = 48
@@ -102,4 +102,4 @@ def _lightness(site: Site) -> float:
 
 
 def _share_of_a_link(site: Site) -> float:
-    return float(sum(Traffic(site.chain).sent_mbps.values()) / site.network.typical_mbps)
+    return float(sum(TrafficMatrix(site.chain).sent_mbps.values()) / site.network.typical_mbps)

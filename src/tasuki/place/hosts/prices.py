@@ -6,10 +6,10 @@ from functools import lru_cache
 import numpy as np
 
 from tasuki.place.hosts import pool
-from tasuki.place.hosts.room import Room, Site, largest_share, totals, totals_in_use
+from tasuki.place.hosts.room import HostRoom, Site, largest_share, totals, totals_in_use
 from tasuki.place.model import TOLERANCE_MBPS, ChainSegment
 from tasuki.place.network import Mask, Network, Vector
-from tasuki.place.routes import Traffic, entries_are_scarce
+from tasuki.place.routes import TrafficMatrix, entries_are_scarce
 
 _HUB = 0.4
 _IDLE = 0.3
@@ -117,7 +117,7 @@ class Prices:
             if switch in uplinks and (rack.name in own_racks or is_crossed):
                 yield uplinks
 
-    def of_copy(self, room: Room, segment: ChainSegment, surcharge: Vector | float = 0.0) -> Vector:
+    def of_copy(self, room: HostRoom, segment: ChainSegment, surcharge: Vector | float = 0.0) -> Vector:
         """Prices a copy on each switch: only rent where one serves, and infinity where none can fit."""
         beside, instead = room.fullness(segment), room.fullness(segment, evicting=True)
         tightness = room.in_use() * np.minimum(beside, 1) ** 4
@@ -178,7 +178,7 @@ def _congestion(site: Site) -> Vector:
 
     A host takes all the traffic in and out, and needs links to spare for its backups.
     """
-    network, traffic = site.network, Traffic(site.chain)
+    network, traffic = site.network, TrafficMatrix(site.chain)
     busy_mbps = network.sent_mbps(site.occupancy.load) + network.sent_mbps(site.occupancy.spare_load)
     free_mbps = network.throughput_mbps - busy_mbps
     needed_mbps = sum(traffic.sent_mbps.values())

@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tasuki.fabric import (
-    Layout,
     Needs,
+    StageLayout,
     StageUse,
     SwitchModel,
     free_room,
@@ -95,13 +95,13 @@ def _over_stages(use: Iterable[StageUse]) -> tuple[int, int, int, int]:
 
 
 @lru_cache(maxsize=4096)
-def pack_cached(needs: Needs, model: SwitchModel, used: Use) -> Layout | None:
+def pack_cached(needs: Needs, model: SwitchModel, used: Use) -> StageLayout | None:
     """Packs a segment. In an empty switch it looks thoroughly, since the splitter has promised a fit."""
     return pack(needs, model, used, thorough=not used)
 
 
 @lru_cache(maxsize=4096)
-def _pack_level(needs: Needs, model: SwitchModel, used: Use) -> Layout | None:
+def _pack_level(needs: Needs, model: SwitchModel, used: Use) -> StageLayout | None:
     """Packs a segment so that every stage keeps some memory, which a later chain of tables will need."""
     if (layout := pack_cached(needs, model, used)) is None:
         return None
@@ -114,7 +114,9 @@ def _pack_level(needs: Needs, model: SwitchModel, used: Use) -> Layout | None:
 
 
 @lru_cache(maxsize=1024)
-def _pack_together_cached(segments: tuple[Needs, ...], model: SwitchModel, used: Use) -> list[Layout] | None:
+def _pack_together_cached(
+    segments: tuple[Needs, ...], model: SwitchModel, used: Use
+) -> list[StageLayout] | None:
     is_small = sum(len(needs.tables) for needs in segments) <= _MOST_TABLES_PACKED_EXACTLY
     return pack_together(segments, model, used, thorough=is_small)
 
@@ -151,7 +153,7 @@ class Site:
         self.contest = contest
         self.without_spares = without_spares
 
-        self.serving_segments: dict[str, dict[str, tuple[Layout, Needs]]] = defaultdict(dict)
+        self.serving_segments: dict[str, dict[str, tuple[StageLayout, Needs]]] = defaultdict(dict)
         self.serving_hosts: dict[str, set[str]] = {}
         for segment, copy in each_copy(serving):
             self.serving_segments[copy.switch][segment.id] = (copy.layout, segment.needs)
@@ -250,7 +252,7 @@ class Site:
         return suitable
 
 
-class Room:
+class HostRoom:
     """The copies taken so far in one attempt, and what they leave.
 
     A switch is out of service while it is loaded, so two rules keep the rollout from deadlock, in
@@ -263,7 +265,7 @@ class Room:
     def __init__(self, site: Site, *, may_relay: bool = False) -> None:
         self._site = site
         self._relayouts_left = _MOST_FAILED_RELAYOUTS if may_relay else 0
-        self.layouts: dict[str, Mapping[str, Layout]] = {}
+        self.layouts: dict[str, Mapping[str, StageLayout]] = {}
         self._taken: dict[str, dict[str, tuple[Copy, Needs]]] = defaultdict(dict)
         self._early_hosts: dict[str, set[str]] = defaultdict(set)
         self.free = site.free.copy()

@@ -9,11 +9,11 @@ from collections.abc import Sequence
 
 import rustworkx
 
-from tasuki.place.hosts.room import Room, Site
+from tasuki.place.hosts.room import HostRoom, Site
 from tasuki.place.model import Copies, Copy
 
 
-def succeed_in_turns(site: Site, room: Room, kept: Sequence[Sequence[Copy]]) -> Copies | None:
+def succeed_in_turns(site: Site, room: HostRoom, kept: Sequence[Sequence[Copy]]) -> Copies | None:
     """Completes each segment's copies, given those that are `kept`, which `room` has taken already."""
     vacated = [sorted(hosts) for name, hosts in site.serving_hosts.items() if name in site.retiring]
     copies = [list(row) for row in kept]

@@ -11,7 +11,7 @@ from tasuki.place.making_room.wishes import Wishes
 from tasuki.place.model import Chain, Occupancy, Placed, Placement
 from tasuki.place.network import Network
 from tasuki.place.placing import thorough_ms
-from tasuki.place.search import Effort
+from tasuki.place.search import PlacingEffort
 
 _SEARCHES = 10
 """The whole effort, in thorough searches."""
@@ -57,7 +57,7 @@ def make_room(
     of work, or after about `most_ms`.
     """
     before = dict(bookings.placed)
-    effort = Effort(min(most_ms, _SEARCHES * thorough_ms(network)))
+    effort = PlacingEffort(min(most_ms, _SEARCHES * thorough_ms(network)))
     search, starts = (move_aside, 1) if bookings.running else (negotiate, _NEGOTIATIONS)
     for start in range(starts):
         wishes = Wishes(network, bookings, avoid, seed + _SEEDS_APART * start, effort)

@@ -16,7 +16,7 @@ from dataclasses import replace
 
 from tasuki.fabric import sum_stage_use
 from tasuki.place.gate import gate
-from tasuki.place.making_room.wishes import Request, Resource, Wish, Wishes, new_copies
+from tasuki.place.making_room.wishes import Resource, RoomRequest, Wish, Wishes, new_copies
 from tasuki.place.model import (
     TOLERANCE_MBPS,
     Chain,
@@ -44,7 +44,7 @@ def move_aside(
 ) -> list[Placed] | None:
     """Returns the moves of others in order, and last the chain's own placement."""
     mover = _Mover(wishes, other_splits)
-    request = Request(chain, wishes.bookings.release(chain.name), fixed)
+    request = RoomRequest(chain, wishes.bookings.release(chain.name), fixed)
     depths = _DEPTHS[: _WISHES_PER_DEPLOYMENT * len(wishes.bookings.placed)]
     return mover.steps if mover.unpin_for(request) or mover.displace_for(request, depths) else None
 
@@ -56,7 +56,7 @@ class _Mover:
         self._other_splits = other_splits
         self.steps: list[Placed] = []
 
-    def unpin_for(self, request: Request) -> bool:
+    def unpin_for(self, request: RoomRequest) -> bool:
         """Gives only copies spare ones, a deployment at a time, until the chain fits, and books that.
 
         If it never does, this changes nothing.
@@ -68,7 +68,7 @@ class _Mover:
             if self._wishes.effort.is_spent:
                 break
             self._bookings.release(chain.name)
-            if (spared := self._wishes.unpinned(Request(chain, (chain, old), fixed), old)) is None:
+            if (spared := self._wishes.unpinned(RoomRequest(chain, (chain, old), fixed), old)) is None:
                 self._bookings.book(chain, old)
                 continue
             self._book(chain, spared)
@@ -79,7 +79,7 @@ class _Mover:
         self.steps.clear()
         return False
 
-    def displace_for(self, request: Request, depths: Sequence[int]) -> bool:
+    def displace_for(self, request: RoomRequest, depths: Sequence[int]) -> bool:
         """Makes a wish for each depth, until all who are in the way of one can move, and books that.
 
         If there is no such wish it changes nothing.
@@ -96,7 +96,7 @@ class _Mover:
             del self.steps[steps_before:]
         return False
 
-    def _clear(self, request: Request, wish: Wish, depth: int) -> bool:
+    def _clear(self, request: RoomRequest, wish: Wish, depth: int) -> bool:
         """Moves deployments until the wish's stages, links and route entries are free."""
         wanted = _beyond(request.old, (request.chain, wish.placement))
         room = request.claim.room.plus(wanted) if request.claim else wanted
@@ -142,7 +142,7 @@ class _Mover:
         )
 
     def _first_overbooked(
-        self, request: Request, placement: Placement, wanted: Occupancy, fixed: Occupancy
+        self, request: RoomRequest, placement: Placement, wanted: Occupancy, fixed: Occupancy
     ) -> Resource | None:
         """The transition must fit beside the others, and the placement by itself beside the claim too."""
         overbooked = self._wishes.first_overbooked(wanted, fixed)
@@ -161,7 +161,7 @@ class _Mover:
         if chain.service.copies == chain.service.min_copies:
             # An only copy would pin the switch, which has yet to be loaded for the claim.
             claim = replace(claim, room=replace(claim.room, pinned=frozenset(claim.room.stages)))
-        request = Request(chain, old, fixed, claim)
+        request = RoomRequest(chain, old, fixed, claim)
         others = self._other_splits.get(name, ())
         for split in (chain, *(other for other in others if other.metadata_bytes <= chain.metadata_bytes)):
             if placement := self._wishes.in_free_room(replace(request, chain=split)):
@@ -173,7 +173,7 @@ class _Mover:
         self._bookings.book(*old)
         return False
 
-    def _may_book(self, request: Request, placement: Placement) -> bool:
+    def _may_book(self, request: RoomRequest, placement: Placement) -> bool:
         """Has the gate check a wish beside everything, and makes sure that its switches can be loaded."""
         others = self._wishes.site_beside_all(request).others
         if not others.pinned.isdisjoint(new_copies((request.chain, placement), request.old)):

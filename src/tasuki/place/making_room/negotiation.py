@@ -8,7 +8,7 @@ more expensive each time, so it ends up with the chain that has no other choice.
 from collections import deque
 from collections.abc import Mapping, Sequence
 
-from tasuki.place.making_room.wishes import Request, Wishes
+from tasuki.place.making_room.wishes import RoomRequest, Wishes
 from tasuki.place.model import Chain, Occupancy, Placed
 
 _TURNS = 100
@@ -46,7 +46,7 @@ def negotiate(
 def _take_free_room(wishes: Wishes, splits: Sequence[Chain], fixed: Occupancy) -> bool:
     """Books the first of these splits that needs no other deployment to move."""
     for split in splits:
-        if placement := wishes.in_free_room(Request(split, None, fixed)):
+        if placement := wishes.in_free_room(RoomRequest(split, None, fixed)):
             wishes.bookings.book(split, placement)
             return True
     return False
@@ -54,7 +54,7 @@ def _take_free_room(wishes: Wishes, splits: Sequence[Chain], fixed: Occupancy) -
 
 def _take_wish(wishes: Wishes, chain: Chain, fixed: Occupancy) -> list[str] | None:
     """Books a wish, and returns the deployments that were taken out for it. None if there is no wish."""
-    wish = wishes.make(Request(chain, None, fixed))
+    wish = wishes.make(RoomRequest(chain, None, fixed))
     if wish is None:
         return None
     displaced = list(wish.in_the_way)

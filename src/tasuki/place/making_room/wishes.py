@@ -28,7 +28,7 @@ from tasuki.place.network import Network
 from tasuki.place.pins import with_spares
 from tasuki.place.placing import search, thorough_ms, views_to_try
 from tasuki.place.routes import Link
-from tasuki.place.search import Effort, search_thoroughly
+from tasuki.place.search import PlacingEffort, search_thoroughly
 
 _SHARE_FOR_FREE_ROOM = 0.15
 _SHARE_FOR_A_WISH = 0.5
@@ -41,7 +41,7 @@ _Resident = tuple[str, str]
 
 
 @dataclass(frozen=True, slots=True)
-class Request:
+class RoomRequest:
     """A chain to place instead of its `old` placement, which is out of the bookings meanwhile.
 
     `fixed` is the room that nobody will give up, and `claim` the room that others wait for.
@@ -68,7 +68,7 @@ class Wishes:
     """
 
     def __init__(
-        self, network: Network, bookings: Bookings, avoid: frozenset[str], seed: int, effort: Effort
+        self, network: Network, bookings: Bookings, avoid: frozenset[str], seed: int, effort: PlacingEffort
     ) -> None:
         self.network = network
         self.bookings = bookings
@@ -80,14 +80,14 @@ class Wishes:
         self._avoid = avoid
         self._seed = seed
 
-    def in_free_room(self, request: Request) -> Placement | None:
+    def in_free_room(self, request: RoomRequest) -> Placement | None:
         """Places a chain where no other deployment has to move for it."""
         site = self.site_beside_all(request)
         self.last_room[request.chain.name] = site.occupancy
         found = search(site, self._next_seed(), self._part(_SHARE_FOR_FREE_ROOM))
         return found if isinstance(found, Placement) else None
 
-    def make(self, request: Request) -> Wish | None:
+    def make(self, request: RoomRequest) -> Wish | None:
         """Places a chain over the deployments that are cheapest to move."""
         held = self.bookings.occupancy()
         lasting = Occupancy(pinned=self.bookings.lasting_pins(), crossings=held.crossings)
@@ -101,7 +101,7 @@ class Wishes:
         found = thorough or search(site, seed, self.effort, thorough=False)
         return self._fit_beside_residents(site, found) if isinstance(found, Placement) else None
 
-    def unpinned(self, request: Request, old: Placement) -> Placement | None:
+    def unpinned(self, request: RoomRequest, old: Placement) -> Placement | None:
         """Leaves a deployment's copies where they are, and adds spare copies so that they pin no switch."""
         site = self.site_beside_all(request)
         chain = site.chain
@@ -119,7 +119,7 @@ class Wishes:
         else:
             self._link_penalties[resource] += 1
 
-    def site_beside_all(self, request: Request) -> Site:
+    def site_beside_all(self, request: RoomRequest) -> Site:
         return self._site(request, request.fixed.plus(self.bookings.occupancy()))
 
     def first_overbooked(self, wanted: Occupancy, fixed: Occupancy) -> Resource | None:
@@ -144,7 +144,7 @@ class Wishes:
         users = [name for name, amount in amounts.items() if amount]
         return sorted(users, key=lambda name: (self.failures[name], -amounts[name], name))
 
-    def _site(self, request: Request, others: Occupancy, contest: Contest | None = None) -> Site:
+    def _site(self, request: RoomRequest, others: Occupancy, contest: Contest | None = None) -> Site:
         serving = request.old if self.bookings.running else None
         if serving:
             others = replace(others, pinned=others.pinned | self.bookings.pins(serving))
@@ -191,7 +191,7 @@ class Wishes:
         for count in range(2, len(others) + 1):
             yield [*pinning, *others[:count]]
 
-    def _part(self, share_of_a_search: float) -> Effort:
+    def _part(self, share_of_a_search: float) -> PlacingEffort:
         return self.effort.part(share_of_a_search * thorough_ms(self.network))
 
     def _next_seed(self) -> int:

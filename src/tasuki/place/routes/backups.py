@@ -26,11 +26,11 @@ from tasuki.fabric import RiskGroup
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place.network import FAR
-from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
+from tasuki.place.routes.graph import NextHopGroups, NextHops, RouteGraph
 from tasuki.place.routes.paths import (
     BYPASS_SLACK_HOPS,
     SPARING,
-    Ledger,
+    LinkLedger,
     Loads,
     Margin,
     Obstacles,
@@ -38,8 +38,8 @@ from tasuki.place.routes.paths import (
     Pathfinder,
     add_load,
 )
-from tasuki.place.routes.registers import Hosts
-from tasuki.place.routes.traffic import EcmpPath, Traffic
+from tasuki.place.routes.registers import SegmentHosts
+from tasuki.place.routes.traffic import EcmpPath, TrafficMatrix
 
 _MOST_VISITS = 128
 _MARGINS = (SPARING, Margin())
@@ -83,11 +83,11 @@ class Protector:
 
     def __init__(
         self,
-        graph: Graph,
+        graph: RouteGraph,
         finder: Pathfinder,
-        ledger: Ledger,
-        traffic: Traffic,
-        hosts: Sequence[Hosts],
+        ledger: LinkLedger,
+        traffic: TrafficMatrix,
+        hosts: Sequence[SegmentHosts],
         closed: frozenset[str],
         stateful_segments: frozenset[int],
     ) -> None:

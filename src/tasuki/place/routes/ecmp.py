@@ -11,8 +11,8 @@ from tasuki.place.model import Load
 from tasuki.place.network import FAR, MACHINE_CHANGE_HOPS
 from tasuki.place.routes.paths import (
     SPARING,
-    Ledger,
     Link,
+    LinkLedger,
     Loads,
     Margin,
     Path,
@@ -20,7 +20,7 @@ from tasuki.place.routes.paths import (
     add_load,
     larger_load,
 )
-from tasuki.place.routes.traffic import EcmpPath, Traffic, loads_by_port
+from tasuki.place.routes.traffic import EcmpPath, TrafficMatrix, loads_by_port
 
 COMFORTABLE_FILL = 0.85
 """How full primary paths leave a link if they can."""
@@ -55,8 +55,8 @@ class EcmpRouter:
     def __init__(
         self,
         finder: Pathfinder,
-        ledger: Ledger,
-        traffic: Traffic,
+        ledger: LinkLedger,
+        traffic: TrafficMatrix,
         hosts: Sequence[Sequence[str]],
         max_hops: int | None,
     ) -> None:

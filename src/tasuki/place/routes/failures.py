@@ -8,11 +8,11 @@ from itertools import product
 from tasuki.fabric import RiskGroup
 from tasuki.forwarding import Deliver, Run
 from tasuki.place.model import TOLERANCE_MBPS, Outage, Route
-from tasuki.place.network import View
-from tasuki.place.routes.graph import Graph, NextHops, Vertex
+from tasuki.place.network import NetworkView
+from tasuki.place.routes.graph import NextHops, RouteGraph, RouteVertex
 from tasuki.place.routes.paths import Link, Loads, Path, add_load
 from tasuki.place.routes.registers import Replication
-from tasuki.place.routes.traffic import EcmpPath, Traffic
+from tasuki.place.routes.traffic import EcmpPath, TrafficMatrix
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,9 +31,9 @@ class Failures:
 
 
 def try_failures(
-    view: View,
-    graph: Graph,
-    traffic: Traffic,
+    view: NetworkView,
+    graph: RouteGraph,
+    traffic: TrafficMatrix,
     ecmp_paths: Iterable[tuple[EcmpPath, NextHops]],
     stopping_registers: Collection[RiskGroup],
     writes: Iterable[tuple[Replication, float]],
@@ -85,7 +85,9 @@ def try_failures(
     return Failures(spare_load, causes, tuple(backups), indispensable, frozenset(fatal))
 
 
-def _outlasted_by(racks: Collection[str], view: View, groups: Iterable[RiskGroup]) -> Iterator[RiskGroup]:
+def _outlasted_by(
+    racks: Collection[str], view: NetworkView, groups: Iterable[RiskGroup]
+) -> Iterator[RiskGroup]:
     """Yields the failures that leave each rack alive, and with a switch.
 
     No placement can survive any other failure.
@@ -96,18 +98,18 @@ def _outlasted_by(racks: Collection[str], view: View, groups: Iterable[RiskGroup
             yield group
 
 
-def _visits(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> list[Vertex]:
+def _visits(graph: RouteGraph, next_hops: NextHops, route: Route, dead: Container[str]) -> list[RouteVertex]:
     """Follows a packet that takes every pass."""
     return list(
         graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
     )
 
 
-def _on_switches(visits: Iterable[Vertex]) -> Path:
+def _on_switches(visits: Iterable[RouteVertex]) -> Path:
     return tuple(vertex.node for vertex in visits if not isinstance(vertex.action, Deliver))
 
 
-def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> tuple[Route, bool]:
+def _walk(graph: RouteGraph, next_hops: NextHops, route: Route, dead: Container[str]) -> tuple[Route, bool]:
     """Returns the way that a route's packets take while a switch is dead, and whether they arrive."""
     visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, way=route.way))
     arrives = bool(visits) and isinstance(visits[-1].action, Deliver)

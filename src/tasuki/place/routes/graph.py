@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run, Turn
+from tasuki.forwarding import TO_STANDBY, Action, Forward, Ingress, NextHop, RouteEntry, Run, Turn
 from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.paths import Path
 
@@ -20,7 +20,7 @@ NextHopGroups = tuple[tuple[int, NextHops], ...]
 _FORWARD = Forward()
 
 
-class Vertex(NamedTuple):
+class RouteVertex(NamedTuple):
     """An entry that names its next hops by their numbers in the graph.
 
     Vertices that differ only in their `lane` are separate entries.
@@ -35,13 +35,13 @@ class Vertex(NamedTuple):
     is_passed: bool = False
 
 
-class Graph:
+class RouteGraph:
     """The vertices by number. Each becomes one entry, and `counts` says how many each node has."""
 
     def __init__(self) -> None:
-        self.vertices: list[Vertex] = []
+        self.vertices: list[RouteVertex] = []
         self.counts: dict[str, int] = defaultdict(int)
-        self._numbers: dict[Vertex, int] = {}
+        self._numbers: dict[RouteVertex, int] = {}
 
     def add(
         self,
@@ -54,7 +54,7 @@ class Graph:
         is_passed: bool = False,
     ) -> int:
         """Returns the number of this vertex, which is added unless the graph has it already."""
-        vertex = Vertex(node, action, groups, False, lane, turn, is_passed)
+        vertex = RouteVertex(node, action, groups, False, lane, turn, is_passed)
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
             self.vertices.append(vertex)
@@ -75,7 +75,7 @@ class Graph:
         """Adds a stream, with an action for each node. It shares no entry with any other."""
         groups: NextHopGroups = ()
         for node, action in zip(reversed(path), reversed(actions), strict=True):
-            self.vertices.append(Vertex(node, action, groups, watched=True))
+            self.vertices.append(RouteVertex(node, action, groups, watched=True))
             self.counts[node] += 1
             groups = ((0, (len(self.vertices) - 1,)),)
 
@@ -120,7 +120,7 @@ class Graph:
         *,
         all_passes: bool = False,
         way: int = 0,
-    ) -> Iterator[Vertex]:
+    ) -> Iterator[RouteVertex]:
         """Follows a packet while some nodes are dead. It ends at an endpoint unless it is dropped."""
         while True:
             for number in next_hops:
@@ -138,22 +138,22 @@ class Graph:
             else:
                 next_hops = vertex.groups[0][1] if vertex.groups else ()
 
-    def entries(self) -> dict[str, tuple[Entry, ...]]:
+    def entries(self) -> dict[str, tuple[RouteEntry, ...]]:
         """Numbers the vertices of each node from 0, and gives each entry the nodes that send to it."""
-        hops: list[Hop] = []
+        hops: list[NextHop] = []
         counts: dict[str, int] = defaultdict(int)
         sources: list[list[str]] = [[] for _ in self.vertices]
         for vertex in self.vertices:
-            hops.append(Hop(vertex.node, counts[vertex.node]))
+            hops.append(NextHop(vertex.node, counts[vertex.node]))
             counts[vertex.node] += 1
             for successor in _successors(vertex.groups):
                 sources[successor].append(vertex.node)
-        entries: dict[str, list[Entry]] = defaultdict(list)
+        entries: dict[str, list[RouteEntry]] = defaultdict(list)
         for vertex, senders in zip(self.vertices, sources, strict=True):
             groups = {
                 port: tuple([hops[number] for number in next_hops]) for port, next_hops in vertex.groups
             }
-            entry = Entry(
+            entry = RouteEntry(
                 vertex.action, groups, tuple(senders), vertex.watched, vertex.turn, vertex.is_passed
             )
             entries[vertex.node].append(entry)

@@ -12,14 +12,14 @@ from dataclasses import dataclass
 from graphlib import TopologicalSorter
 
 from tasuki.forwarding import TO_STANDBY, Ingress, Run
-from tasuki.forwarding.entries import UNRUN, Entry, Hop
+from tasuki.forwarding.entries import UNRUN, NextHop, RouteEntry
 from tasuki.p4 import PASS_PORT
 from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Routing
 from tasuki.place.routes import registers
 from tasuki.place.routes.paths import Link, Loads
-from tasuki.place.routes.traffic import Traffic
+from tasuki.place.routes.traffic import TrafficMatrix
 
-Groups = Mapping[int, tuple[Hop, ...]]
+Groups = Mapping[int, tuple[NextHop, ...]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,15 +35,15 @@ class PacketGraph:
     """The entries of a routing that packets can reach from their ports, with their next-hop groups."""
 
     def __init__(self, chain: Chain, routing: Routing) -> None:
-        self._traffic, self._last_segment = Traffic(chain), len(chain.segments) - 1
+        self._traffic, self._last_segment = TrafficMatrix(chain), len(chain.segments) - 1
         self._entries = routing.entries
         self._ingresses = {
-            Hop(rack, index): entry.action
+            NextHop(rack, index): entry.action
             for rack in sorted(routing.entries.keys() & self._traffic.endpoints.values())
             for index, entry in enumerate(routing.entries[rack])
             if isinstance(entry.action, Ingress)
         }
-        self._groups: dict[Hop, Groups] = {}
+        self._groups: dict[NextHop, Groups] = {}
         ahead = list(self._ingresses)
         while ahead:
             if (at := ahead.pop()) not in self._groups:
@@ -57,7 +57,7 @@ class PacketGraph:
 
     def without(self, away: Set[str]) -> OnBackups | None:
         """Return None if some flow would have no way."""
-        stuck: set[Hop] = set()
+        stuck: set[NextHop] = set()
         for at in self._ports_first:
             if at.node in away or (stuck and any(map(stuck.issuperset, self._groups[at].values()))):
                 stuck.add(at)
@@ -74,26 +74,26 @@ class PacketGraph:
         standbys = (action.segment for action in actions if isinstance(action, Run) and action.standby)
         return OnBackups(frozenset(at.node for at in in_use), added, frozenset(standbys))
 
-    def _entry(self, at: Hop) -> Entry:
+    def _entry(self, at: NextHop) -> RouteEntry:
         return self._entries[at.node][at.entry]
 
-    def _drops(self, at: Hop) -> bool:
+    def _drops(self, at: NextHop) -> bool:
         """Say whether an entry has a group with no hop, as a spare copy has if no way on was found for it."""
         return any(not hops for n, hops in self._entry(at).groups.items() if n not in (TO_STANDBY, UNRUN))
 
-    def _in_use(self, stuck: Set[Hop]) -> dict[Hop, Groups]:
+    def _in_use(self, stuck: Set[NextHop]) -> dict[NextHop, Groups]:
         """Keep the hops of each group up to the first that has a way, and the entries that those reach."""
-        in_use: dict[Hop, Groups] = {}
+        in_use: dict[NextHop, Groups] = {}
         reached = set(self._ingresses)
         for at in filter(reached.__contains__, reversed(self._ports_first)):
             in_use[at] = {n: _up_to_a_way(hops, stuck) for n, hops in self._groups[at].items()}
             reached.update(_all_hops(in_use[at]))
         return in_use
 
-    def _load(self, in_use: Mapping[Hop, Groups]) -> Loads:
+    def _load(self, in_use: Mapping[NextHop, Groups]) -> Loads:
         load: Loads = {}
         for to_port in dict.fromkeys(to_port for _, to_port in self._traffic.pairs()):
-            crossings: dict[Hop, Mapping[Link, int]] = {}
+            crossings: dict[NextHop, Mapping[Link, int]] = {}
             for at in reversed(list(in_use)):
                 if at not in self._ingresses:
                     crossings[at] = _most_crossings(at, self._hops_to(to_port, at, in_use[at]), crossings)
@@ -104,7 +104,7 @@ class PacketGraph:
                         load[link] = load.get(link, 0.0) + times * ingress.shares[group] * mbps
         return load
 
-    def _hops_to(self, to_port: int, at: Hop, groups: Groups) -> Iterable[Hop]:
+    def _hops_to(self, to_port: int, at: NextHop, groups: Groups) -> Iterable[NextHop]:
         """A packet may take any shard, and any number of passes."""
         action = self._entry(at).action
         if isinstance(action, Run) and action.segment == self._last_segment:
@@ -113,19 +113,19 @@ class PacketGraph:
 
 
 def writes_mbps(chain: Chain, segment: int) -> float:
-    return registers.writes_mbps(chain.segments[segment], Traffic(chain))
+    return registers.writes_mbps(chain.segments[segment], TrafficMatrix(chain))
 
 
-def _all_hops(groups: Groups) -> Iterator[Hop]:
+def _all_hops(groups: Groups) -> Iterator[NextHop]:
     return (hop for hops in groups.values() for hop in hops)
 
 
-def _up_to_a_way(hops: tuple[Hop, ...], stuck: Set[Hop]) -> tuple[Hop, ...]:
+def _up_to_a_way(hops: tuple[NextHop, ...], stuck: Set[NextHop]) -> tuple[NextHop, ...]:
     return next((hops[: index + 1] for index, hop in enumerate(hops) if hop not in stuck), hops)
 
 
 def _most_crossings(
-    at: Hop, hops: Iterable[Hop], onward: Mapping[Hop, Mapping[Link, int]]
+    at: NextHop, hops: Iterable[NextHop], onward: Mapping[NextHop, Mapping[Link, int]]
 ) -> Mapping[Link, int]:
     """Count how often, at most, a packet crosses each link if it goes on by any of these hops."""
     most: dict[Link, int] = {}

@@ -10,7 +10,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy
-from tasuki.place.network import FAR, Network, View
+from tasuki.place.network import FAR, Network, NetworkView
 from tasuki.place.transit import COURTESY_HOPS, Transit
 
 Path = tuple[str, ...]
@@ -91,7 +91,7 @@ class _LeftByOthers(dict[Link, float]):
         return left
 
 
-class Ledger:
+class LinkLedger:
     """The room on each link, as a deployment's own load is added."""
 
     def __init__(self, capacity_mbps: Load, occupancy: Occupancy) -> None:
@@ -136,7 +136,7 @@ class Pathfinder:
     That order keeps a generation on few switches and few entries, and is also the order of cost.
     """
 
-    def __init__(self, view: View, chain: Chain, occupancy: Occupancy, hosts: Iterable[str]) -> None:
+    def __init__(self, view: NetworkView, chain: Chain, occupancy: Occupancy, hosts: Iterable[str]) -> None:
         self.view = view
         self.transit = Transit.of(view, chain, hosts)
         self.footprint: set[str] = set()
@@ -188,7 +188,7 @@ class Pathfinder:
         fewest = self.view.hops(start, goal)
         if fewest >= FAR or goal in obstacles.nodes:
             return None
-        query = _Query(start, goal, obstacles, admits, most_hops)
+        query = _PathQuery(start, goal, obstacles, admits, most_hops)
         enough = slack_hops + (self.transit.hops(start, goal) if is_courteous else fewest)
         near = self._known_path(query)
         if _is_within(near, enough):
@@ -225,7 +225,7 @@ class Pathfinder:
             path, obstacles = other, more
         return path, obstacles
 
-    def take_again(self, path: Path, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
+    def take_again(self, path: Path, start: str, goal: str, ledger: LinkLedger, mbps: float) -> Path | None:
         """Gives an earlier path back if it has these ends, is intact, and has room for this load."""
         if not path or (path[0], path[-1]) != (start, goal) or not self.is_intact(path):
             return None
@@ -235,7 +235,7 @@ class Pathfinder:
         self.remember(path)
         return path
 
-    def find_with_room(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
+    def find_with_room(self, start: str, goal: str, ledger: LinkLedger, mbps: float) -> Path | None:
         """A path that spares the others' backups, or else one with room for this load, or else any."""
         for margin in (SPARING, Margin()):
             most_hops = self.transit.hops(start, goal) + margin.worth_hops
@@ -249,14 +249,14 @@ class Pathfinder:
         """A path that crosses the draining switches only where there is no other way."""
         return self.find(start, goal, Obstacles(draining), slack_hops=slack_hops) or self.find(start, goal)
 
-    def _known_path(self, query: "_Query") -> Path | None:
+    def _known_path(self, query: "_PathQuery") -> Path | None:
         for path in self._known[query.start, query.goal]:
             is_allowed = len(path) - 1 <= query.most_hops and query.obstacles.allow(path)
             if is_allowed and (query.admits is None or all(map(query.admits, pairwise(path)))):
                 return path
         return None
 
-    def _search(self, query: "_Query", within: Set[str] | None, most_visits: int = FAR) -> Path | None:
+    def _search(self, query: "_PathQuery", within: Set[str] | None, most_visits: int = FAR) -> Path | None:
         """Searches greedily towards the goal (weighted A*), among the switches `within` or else all.
 
         A spine has hundreds of neighbours, and few lead towards the goal. So a switch's other neighbours
@@ -318,14 +318,14 @@ def _is_within(path: Path | None, hops: int) -> bool:
     return path is not None and len(path) - 1 <= hops
 
 
-class _Query(NamedTuple):
+class _PathQuery(NamedTuple):
     start: str
     goal: str
     obstacles: Obstacles
     admits: Callable[[Link], bool] | None
     most_hops: int
 
-    def shorter_than(self, path: Path | None) -> "_Query":
+    def shorter_than(self, path: Path | None) -> "_PathQuery":
         return self._replace(most_hops=len(path) - 2) if path else self
 
     def link_test(self) -> Callable[[Link], bool]:

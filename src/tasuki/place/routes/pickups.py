@@ -18,12 +18,12 @@ from msgspec.structs import replace
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Run, Turn
 from tasuki.place.model import PickUp
-from tasuki.place.routes.graph import Graph, NextHops
+from tasuki.place.routes.graph import NextHops, RouteGraph
 from tasuki.place.routes.paths import Path, Pathfinder
 
 
 def pick_up(
-    graph: Graph,
+    graph: RouteGraph,
     finder: Pathfinder,
     draining: frozenset[str],
     endpoints: Mapping[int, str],
@@ -78,7 +78,7 @@ class _Relocator:
     Each method returns the next hops from `start`, which are empty if the packets can stay, or else None.
     """
 
-    graph: Graph
+    graph: RouteGraph
     finder: Pathfinder
     draining: frozenset[str]
     start: str
@@ -113,7 +113,7 @@ class _Relocator:
         return next_hops
 
 
-def _has_room(graph: Graph, finder: Pathfinder, nodes: Iterable[str]) -> bool:
+def _has_room(graph: RouteGraph, finder: Pathfinder, nodes: Iterable[str]) -> bool:
     """Says whether each has room for an entry. Half stays free, for streams and for other deployments."""
     wanted = Counter(nodes).items()
     return all(2 * (graph.counts.get(node, 0) + more) <= finder.most_entries(node) for node, more in wanted)
@@ -126,7 +126,11 @@ class _Copier:
     """
 
     def __init__(
-        self, graph: Graph, finder: Pathfinder, stateful_segments: Container[int], pickups: Iterable[PickUp]
+        self,
+        graph: RouteGraph,
+        finder: Pathfinder,
+        stateful_segments: Container[int],
+        pickups: Iterable[PickUp],
     ) -> None:
         self._graph, self._finder, self._stateful_segments = graph, finder, stateful_segments
         self._last_turn = (*max((each.turn for each in pickups), default=()), 1)

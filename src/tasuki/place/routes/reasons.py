@@ -4,14 +4,17 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from tasuki.fabric import Port, Reason
 from tasuki.place.model import SINGLE_FAILURE, TOLERANCE_MBPS, Chain, Load, Occupancy
-from tasuki.place.network import FAR, View
+from tasuki.place.network import FAR, NetworkView
 from tasuki.place.routes.failures import Failures
-from tasuki.place.routes.registers import Hosts
+from tasuki.place.routes.registers import SegmentHosts
 from tasuki.place.routes.traffic import EcmpPath
 
 
 def stranded_pairs(
-    view: View, chain: Chain, hosts: Sequence[Hosts], ecmp_paths: Mapping[int, Sequence[EcmpPath]]
+    view: NetworkView,
+    chain: Chain,
+    hosts: Sequence[SegmentHosts],
+    ecmp_paths: Mapping[int, Sequence[EcmpPath]],
 ) -> Iterator[Reason]:
     """Yields a reason for each pair of ports between which some packets have no path."""
     for source in chain.service.ports:
@@ -41,7 +44,7 @@ def subject_of_pair(chain: Chain, from_port: int, to_port: int) -> str:
     return f"{chain.name}: port {from_port} to port {to_port}"
 
 
-def _why_stranded(view: View, hosts: Sequence[Hosts], source: str, target: str) -> str:
+def _why_stranded(view: NetworkView, hosts: Sequence[SegmentHosts], source: str, target: str) -> str:
     """Names the first thing that is missing between two endpoints."""
     for endpoint in (source, target):
         if endpoint in view.absent:
@@ -98,7 +101,7 @@ def weak_backups(
         )
 
 
-def single_points(view: View, chain: Chain, failures: Failures) -> Iterator[Reason]:
+def single_points(view: NetworkView, chain: Chain, failures: Failures) -> Iterator[Reason]:
     """Warns of switches that have no backup. No placement could do without an endpoint's only switch."""
     uplinks = [view.beside(port.endpoint) for port in chain.service.ports]
     only_uplinks = [switches for switches in uplinks if len(switches) == 1]

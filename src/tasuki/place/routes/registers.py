@@ -10,14 +10,14 @@ from typing import NamedTuple
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Action, Arbiter, Export, Forward, Import, Purpose, Register, Run
 from tasuki.place.model import Chain, ChainSegment, Placed, Witness
-from tasuki.place.network import View
+from tasuki.place.network import NetworkView
 from tasuki.place.routes.arbiters import Exposure, HasRoom, exposure, find_witness
-from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.paths import Ledger, Margin, Obstacles, Path, Pathfinder
-from tasuki.place.routes.traffic import Traffic
+from tasuki.place.routes.graph import RouteGraph
+from tasuki.place.routes.paths import LinkLedger, Margin, Obstacles, Path, Pathfinder
+from tasuki.place.routes.traffic import TrafficMatrix
 
 _INDEX_BYTES = 4
-# The most that a register takes of a `Writes` message, besides its cells, its marks and its id.
+# The most that a register takes of a `CellWrites` message, besides its cells, its marks and its id.
 _MESSAGE_BYTES = 48
 _MARK_BYTES = 16
 _SLACK_HOPS = 2
@@ -26,7 +26,7 @@ Holders = Mapping[str, tuple[str, ...]]
 
 
 @dataclass(frozen=True, slots=True)
-class Hosts:
+class SegmentHosts:
     """The copies of a segment that may run it. With registers, the owner is the only active one.
 
     In place of a `standby` that is a copy, an owner may have a node that keeps its `cells_only`.
@@ -44,7 +44,7 @@ class Hosts:
 
 
 @dataclass(frozen=True, slots=True)
-class Stream:
+class StreamPath:
     """A path on which one switch sends the cells of some registers to another."""
 
     path: Path
@@ -53,7 +53,7 @@ class Stream:
     arbiter_index: int | None = None
     is_cells_only: bool = False
 
-    def add_to(self, graph: Graph) -> None:
+    def add_to(self, graph: RouteGraph) -> None:
         actions: list[Action] = [Forward() for _ in self.path]
         actions[0] = Export(self.registers, self.purpose)
         actions[-1] = Import(self.registers, self.purpose, self.is_cells_only)
@@ -63,8 +63,8 @@ class Stream:
 
 
 def assign_hosts(
-    view: View, chain: Chain, traffic: Traffic, hosts: Sequence[Sequence[str]], holders: Holders
-) -> list[Hosts]:
+    view: NetworkView, chain: Chain, traffic: TrafficMatrix, hosts: Sequence[Sequence[str]], holders: Holders
+) -> list[SegmentHosts]:
     """Picks each segment's active copies, and where it has registers, the owner and the standby.
 
     The owner is the preferred copy if that is usable, and else the present holder of the cells.
@@ -76,7 +76,7 @@ def assign_hosts(
     assigned = []
     for segment, given, copies in zip(chain.segments, hosts, alive, strict=True):
         if not segment.registers or not copies:
-            assigned.append(Hosts(tuple(copies)))
+            assigned.append(SegmentHosts(tuple(copies)))
             continue
         usable = [host for host in copies if island in (None, view.island(host))]
         present = [node for register in segment.registers for node in holders.get(register.id, ())[:1]]
@@ -84,11 +84,13 @@ def assign_hosts(
         standbys = (host for host in usable if host != owner and view.island(host) == view.island(owner))
         shared_risks = view.network.risks_shared_with([owner])
         standby = min(standbys, key=lambda host: shared_risks[view.network.index[host]], default=None)
-        assigned.append(Hosts((owner,), standby if _has_a_witness(view, traffic, owner, standby) else None))
+        assigned.append(
+            SegmentHosts((owner,), standby if _has_a_witness(view, traffic, owner, standby) else None)
+        )
     return assigned
 
 
-def _has_a_witness(view: View, traffic: Traffic, owner: str, standby: str | None) -> bool:
+def _has_a_witness(view: NetworkView, traffic: TrafficMatrix, owner: str, standby: str | None) -> bool:
     """Says whether two holders reach a third switch or a rack. If they do not, no packet reaches them."""
     if standby is None:
         return False
@@ -98,7 +100,7 @@ def _has_a_witness(view: View, traffic: Traffic, owner: str, standby: str | None
 
 
 def _best_island(
-    view: View, traffic: Traffic, hosts: Sequence[Sequence[str]], owners: Sequence[str]
+    view: NetworkView, traffic: TrafficMatrix, hosts: Sequence[Sequence[str]], owners: Sequence[str]
 ) -> int | None:
     """Picks the part of a divided fabric that serves the most demand. All owners must be in one part.
 
@@ -115,7 +117,7 @@ def _best_island(
     return max(with_every_segment, key=served, default=None)
 
 
-def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
+def writes_mbps(segment: ChainSegment, traffic: TrafficMatrix) -> float:
     """Returns the most that replicating a segment's registers can take, while traffic is within its demand.
 
     That is one message a tick, with each cell that has changed in it once.
@@ -154,11 +156,11 @@ class Replication:
         is_needed = self.has_an_arbiter and segment.has_tenants_registers
         return self.witness.arbiter if self.witness and is_needed else None
 
-    def streams(self, segment: ChainSegment, hosts: Hosts) -> Iterator[Stream]:
-        yield Stream(self.writes, segment.registers, Purpose.WRITES, is_cells_only=bool(hosts.cells_only))
+    def streams(self, segment: ChainSegment, hosts: SegmentHosts) -> Iterator[StreamPath]:
+        yield StreamPath(self.writes, segment.registers, Purpose.WRITES, is_cells_only=bool(hosts.cells_only))
         if self.witness:
             arbiter_index = self.witness.arbiter_index if self.arbiter_of(segment) else None
-            yield Stream(self.witness.path, segment.registers, Purpose.WITNESS, arbiter_index)
+            yield StreamPath(self.witness.path, segment.registers, Purpose.WITNESS, arbiter_index)
 
 
 class Arbiters(NamedTuple):
@@ -170,8 +172,8 @@ class Arbiters(NamedTuple):
 
 def replicate(
     finder: Pathfinder,
-    ledger: Ledger,
-    hosts: Hosts,
+    ledger: LinkLedger,
+    hosts: SegmentHosts,
     mbps: float,
     racks: Collection[str],
     arbiters: Arbiters,
@@ -208,7 +210,7 @@ def replicate(
     return best
 
 
-def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
+def keep_cells(graph: RouteGraph, chain: Chain, hosts: Sequence[SegmentHosts]) -> None:
     """Gives each copy that holds a register a `Run`, even if no packet can reach it: that names its cells."""
     for index, segment in enumerate(chain.segments):
         for node in hosts[index].runners() if segment.registers else ():
@@ -230,7 +232,7 @@ def holders_at_rest(placed: Placed | None) -> Holders:
 
 
 def hand_overs(
-    chain: Chain, hosts: Sequence[Hosts], holders: Holders
+    chain: Chain, hosts: Sequence[SegmentHosts], holders: Holders
 ) -> dict[tuple[str, str], list[Register]]:
     """Lists the registers that must go from an earlier holder to a new one.
 
@@ -248,16 +250,16 @@ def hand_overs(
 
 def route_hand_overs(
     finder: Pathfinder,
-    graph: Graph,
+    graph: RouteGraph,
     draining: frozenset[str],
     moves: Mapping[tuple[str, str], list[Register]],
-) -> Iterator[Stream | Reason]:
+) -> Iterator[StreamPath | Reason]:
     """Yields a stream for each hand-over, or why it has none. `finder` must see the draining nodes."""
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
         if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
             path, _ = finder.round_full_switches(path, Obstacles(draining), graph.counts)
-            yield Stream(path, registers, Purpose.HAND_OVER)
+            yield StreamPath(path, registers, Purpose.HAND_OVER)
         elif holder not in finder.view.absent:
             names = tuple(register.name for register in registers)
             message = (

@@ -20,22 +20,22 @@ from tasuki.place.model import (
     SidePaths,
     added,
 )
-from tasuki.place.network import Network, View
+from tasuki.place.network import Network, NetworkView
 from tasuki.place.routes import reasons, registers
 from tasuki.place.routes.arbiters import any_switch
 from tasuki.place.routes.backups import Protector
 from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
-from tasuki.place.routes.graph import Graph, NextHops
-from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
+from tasuki.place.routes.graph import NextHops, RouteGraph
+from tasuki.place.routes.paths import Link, LinkLedger, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
-from tasuki.place.routes.registers import Arbiters, Holders, Replication, Stream
+from tasuki.place.routes.registers import Arbiters, Holders, Replication, StreamPath
 from tasuki.place.routes.sram import SpareSram, SramLedger
 from tasuki.place.routes.standbys import find_cells_only_standby, find_standby_on_a_rack
 from tasuki.place.routes.traffic import (
     WRITES,
     EcmpPath,
-    Traffic,
+    TrafficMatrix,
     ecmp_paths_of,
     loads_by_port,
     loads_by_sender,
@@ -74,7 +74,7 @@ def route(
     for arbiters is only foreseen, and the routes must not be installed. Unless it `seeks_arbiters`, a
     witness takes no longer route for the sake of a switch with room.
     """
-    traffic = Traffic(chain)
+    traffic = TrafficMatrix(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
     # A detour that fits beside the primary paths can be entered, and left, one port at a time.
@@ -94,7 +94,7 @@ def route(
 
 
 def lay_primary(
-    view: View,
+    view: NetworkView,
     chain: Chain,
     hosts: tuple[tuple[str, ...], ...],
     occupancy: Occupancy,
@@ -111,10 +111,10 @@ def lay_primary(
     """
     known = list(given)
     for old_chain, old in filter(None, (previous, serving)):
-        known += ecmp_paths_of(old.routes, Traffic(old_chain))
+        known += ecmp_paths_of(old.routes, TrafficMatrix(old_chain))
     before = loads_by_sender(serving)
     # Register writes are routed first, and must leave the given paths their room.
-    for port, load in loads_by_port(given, Traffic(chain)).items():
+    for port, load in loads_by_port(given, TrafficMatrix(chain)).items():
         before[port] = larger_load(load, before.get(port, {}))
     for seeks_arbiters in (True, False):
         draft = _Draft(
@@ -131,7 +131,7 @@ def lay_primary(
 class _Draft:
     def __init__(
         self,
-        view: View,
+        view: NetworkView,
         chain: Chain,
         hosts: Sequence[Sequence[str]],
         occupancy: Occupancy,
@@ -154,7 +154,7 @@ class _Draft:
         self._occupancy = occupancy
         self._holders = holders
         self._capacity_mbps = view.network.fabric.capacity_mbps
-        self._traffic = Traffic(chain)
+        self._traffic = TrafficMatrix(chain)
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
         self._finder = Pathfinder(view, chain, occupancy, (host for row in hosts for host in row))
         self._replications: list[Replication | None] = []
@@ -191,7 +191,7 @@ class _Draft:
             self._finder.footprint.update(hosts.holders())
         for endpoint in self._traffic.endpoints.values():
             self._finder.footprint.update(self._view.beside(endpoint))
-        ledger = Ledger(self._capacity_mbps, self._occupancy)
+        ledger = LinkLedger(self._capacity_mbps, self._occupancy)
         ports_before = {port: load for port, load in before.items() if port != WRITES}
         self._replicate(ledger, ports_before, before.get(WRITES, {}), side)
         layer = EcmpRouter(
@@ -206,7 +206,7 @@ class _Draft:
                 self._lay_way_back(ledger, ecmp_path, next(known_ways[ecmp_path.port], ()))
             )
 
-    def _lay_way_back(self, ledger: Ledger, ecmp_path: EcmpPath, known: Path) -> Path | None:
+    def _lay_way_back(self, ledger: LinkLedger, ecmp_path: EcmpPath, known: Path) -> Path | None:
         """Routes the packets that need another pass, from the path's last host to its first."""
         if self._chain.passes == 1:
             return None
@@ -221,7 +221,7 @@ class _Draft:
         ledger.add(load)
         return way_back
 
-    def _find_reserved(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
+    def _find_reserved(self, start: str, goal: str, ledger: LinkLedger, mbps: float) -> Path | None:
         """Finds a path on what is left of the reservation.
 
         Any other path may take room that a rollout needs.
@@ -237,7 +237,7 @@ class _Draft:
         return self._finder.find(start, goal, admits=admits)
 
     def _replicate(
-        self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load, known: SidePaths
+        self, ledger: LinkLedger, ports_before: Mapping[int, Load], writes_before: Load, known: SidePaths
     ) -> None:
         """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
         for load in ports_before.values():
@@ -282,7 +282,7 @@ class _Draft:
 
         Their writes take only what other loads leave, and are reserved like backups.
         """
-        ledger, finder = Ledger(self._capacity_mbps, self._occupancy), self._finder
+        ledger, finder = LinkLedger(self._capacity_mbps, self._occupancy), self._finder
         ledger.add(self._load)
         switches = self._view.network.fabric.switches
         for index in sorted(self._chain.stateful_segments):
@@ -341,7 +341,7 @@ class _Draft:
         without_bypasses: frozenset[str] = frozenset(),
     ) -> Routing:
         """Turns what has been laid into entries, and lists its flaws."""
-        graph = Graph()
+        graph = RouteGraph()
         ecmp_paths = {
             port: [ecmp_path for ecmp_path in self.ecmp_paths if ecmp_path.port == port]
             for port in self._traffic.endpoints
@@ -417,9 +417,9 @@ class _Draft:
                 yield Reason("no_path", message, subjects=(f"port {ecmp_path.port} to its next pass",))
 
     def _protect(
-        self, graph: Graph, ecmp_paths: Mapping[int, Sequence[EcmpPath]], closed: frozenset[str]
+        self, graph: RouteGraph, ecmp_paths: Mapping[int, Sequence[EcmpPath]], closed: frozenset[str]
     ) -> Failures:
-        ledger = Ledger(self._capacity_mbps, self._occupancy)
+        ledger = LinkLedger(self._capacity_mbps, self._occupancy)
         ledger.add(self._load)
         protector = Protector(
             graph, self._finder, ledger, self._traffic, self._hosts, closed, self._chain.stateful_segments
@@ -453,7 +453,7 @@ class _Draft:
         for index in self._chain.stateful_segments:
             yield from self._view.network.fabric.risks_shared_by(self._hosts[index].holders())
 
-    def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
+    def _take_over(self, graph: RouteGraph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""
         moves = registers.hand_overs(self._chain, self._hosts, self._holders)
         if not moves and not pickups:
@@ -466,7 +466,7 @@ class _Draft:
         )
         unrouted = []
         for found in registers.route_hand_overs(finder, graph, outage.draining, moves):
-            if isinstance(found, Stream):
+            if isinstance(found, StreamPath):
                 found.add_to(graph)
             else:
                 unrouted.append(found)

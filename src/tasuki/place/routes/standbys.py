@@ -17,9 +17,9 @@ import numpy as np
 
 from tasuki.place.model import ChainSegment
 from tasuki.place.routes.arbiters import HasRoom
-from tasuki.place.routes.paths import Ledger, Margin, Pathfinder
-from tasuki.place.routes.registers import Arbiters, Holders, Hosts, Replication, replicate, writes_mbps
-from tasuki.place.routes.traffic import Traffic
+from tasuki.place.routes.paths import LinkLedger, Margin, Pathfinder
+from tasuki.place.routes.registers import Arbiters, Holders, Replication, SegmentHosts, replicate, writes_mbps
+from tasuki.place.routes.traffic import TrafficMatrix
 
 _MOST_TRIED = 8
 _LEAST_ENTRIES = 4
@@ -34,14 +34,14 @@ _NEW_SWITCH = 0.5
 
 def find_cells_only_standby(
     finder: Pathfinder,
-    ledger: Ledger,
-    traffic: Traffic,
+    ledger: LinkLedger,
+    traffic: TrafficMatrix,
     segment: ChainSegment,
-    hosts: Hosts,
+    hosts: SegmentHosts,
     holders: Holders,
     arbiters: Arbiters,
     usual_arbiters: Collection[str],
-) -> tuple[Hosts, Replication] | None:
+) -> tuple[SegmentHosts, Replication] | None:
     """Takes the best switch that has room for the cells, and a path with room for their writes."""
     if not hosts.active:
         return None
@@ -50,7 +50,7 @@ def find_cells_only_standby(
     for switch in islice(
         _candidates(finder, segment, hosts, holders, arbiters.has_room, usual_arbiters), _MOST_TRIED
     ):
-        chosen = Hosts(hosts.active, cells_only=switch)
+        chosen = SegmentHosts(hosts.active, cells_only=switch)
         found = replicate(finder, ledger, chosen, mbps, racks, arbiters)
         if found and (has_room is None or all(map(has_room, pairwise(found.writes)))):
             return chosen, found
@@ -59,12 +59,12 @@ def find_cells_only_standby(
 
 def find_standby_on_a_rack(
     finder: Pathfinder,
-    ledger: Ledger,
-    traffic: Traffic,
+    ledger: LinkLedger,
+    traffic: TrafficMatrix,
     mbps: float,
     holders: Sequence[str],
     racks: Collection[str],
-) -> tuple[Hosts, Replication] | None:
+) -> tuple[SegmentHosts, Replication] | None:
     """Takes the rack that shares the fewest risks with the owner, then one with a port, and then the nearest.
 
     It must be safer than any standby among the `holders`. Its writes get a path even if none has room. Late
@@ -77,14 +77,14 @@ def find_standby_on_a_rack(
     idle = risks.keys() - traffic.endpoints.values()
     for rack in sorted(safer, key=lambda rack: (risks[rack], rack in idle, finder.view.hops(owner, rack))):
         if writes := finder.find_with_room(owner, rack, ledger, mbps):
-            return Hosts((owner,), cells_only=rack), Replication(writes)
+            return SegmentHosts((owner,), cells_only=rack), Replication(writes)
     return None
 
 
 def _candidates(
     finder: Pathfinder,
     segment: ChainSegment,
-    hosts: Hosts,
+    hosts: SegmentHosts,
     holders: Holders,
     has_room: HasRoom,
     usual_arbiters: Collection[str],

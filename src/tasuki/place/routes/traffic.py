@@ -13,7 +13,7 @@ WRITES = -1
 """Stands in for a port where register writes, and the ways back for further passes, are charged."""
 
 
-class Traffic:
+class TrafficMatrix:
     """`mbps[from_port][to_port]` includes copies and the added bytes, and has each pair that has a demand."""
 
     def __init__(self, chain: Chain) -> None:
@@ -63,7 +63,7 @@ class EcmpPath:
     def leg_between(self, segment: int, following: int) -> Path:
         return self.joins.get(segment) or self.legs[following]
 
-    def load(self, traffic: Traffic) -> Loads:
+    def load(self, traffic: TrafficMatrix) -> Loads:
         """All packets may go to one shard, so in a fork a link is charged the most that any shard takes."""
         load: Loads = {}
         for before, number in pairwise((-1, *self.forks.on_way(0, len(self.legs)))):
@@ -95,7 +95,7 @@ class EcmpPath:
                 )
 
 
-def ecmp_paths_of(routes: Iterable[Route], traffic: Traffic) -> list[EcmpPath]:
+def ecmp_paths_of(routes: Iterable[Route], traffic: TrafficMatrix) -> list[EcmpPath]:
     """Groups routes back into the ECMP paths from which `EcmpPath.routes` made them."""
     seen: Counter[tuple[int, int, int]] = Counter()
     groups: dict[tuple[int, int], list[Route]] = defaultdict(list)
@@ -120,7 +120,7 @@ def ecmp_paths_of(routes: Iterable[Route], traffic: Traffic) -> list[EcmpPath]:
     return ecmp_paths
 
 
-def loads_by_port(ecmp_paths: Iterable[EcmpPath], traffic: Traffic) -> dict[int, Loads]:
+def loads_by_port(ecmp_paths: Iterable[EcmpPath], traffic: TrafficMatrix) -> dict[int, Loads]:
     """Adds up the load of each port's ECMP paths."""
     loads: dict[int, Loads] = {}
     for ecmp_path in ecmp_paths:
@@ -135,7 +135,7 @@ def loads_by_sender(placed: Placed | None) -> dict[int, Loads]:
     if placed is None:
         return {}
     chain, placement = placed
-    traffic = Traffic(chain)
+    traffic = TrafficMatrix(chain)
     loads = loads_by_port(ecmp_paths_of(placement.routes, traffic), traffic)
     writes = dict(placement.load)
     for load in loads.values():

@@ -4,17 +4,17 @@ from dataclasses import dataclass
 
 
 @dataclass(slots=True)
-class Effort:
+class PlacingEffort:
     """An allowance of work. Each step is charged about the milliseconds that it takes on one core.
 
     What is spent of a `part` is spent of the whole too.
     """
 
     left_ms: float
-    whole: "Effort | None" = None
+    whole: "PlacingEffort | None" = None
 
-    def part(self, most_ms: float) -> "Effort":
-        return Effort(min(most_ms, self.left_ms), self)
+    def part(self, most_ms: float) -> "PlacingEffort":
+        return PlacingEffort(min(most_ms, self.left_ms), self)
 
     def spend(self, ms: float) -> None:
         self.left_ms -= ms

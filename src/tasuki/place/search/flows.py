@@ -16,17 +16,17 @@ import numpy as np
 
 from tasuki.place.hosts import Site
 from tasuki.place.model import TOLERANCE_MBPS, Load
-from tasuki.place.network import FAR, Vector, View
+from tasuki.place.network import FAR, NetworkView, Vector
 from tasuki.place.routes import (
     COMFORTABLE_FILL,
     WRITES,
     EcmpPath,
     Link,
-    Traffic,
+    TrafficMatrix,
     entries_are_scarce,
     loads_by_sender,
 )
-from tasuki.place.search.effort import Effort
+from tasuki.place.search.effort import PlacingEffort
 from tasuki.place.search.walks import Walks
 
 # What it costs, in hops, if all of the chain's traffic passes one of a link's limits.
@@ -52,7 +52,7 @@ _MS_PER_VARIABLE = 0.004
 
 
 @dataclass(frozen=True, slots=True)
-class Writes:
+class WriteFlow:
     """The register writes of one segment, which take a single path from the owner to the standby."""
 
     owner: str
@@ -60,7 +60,7 @@ class Writes:
     mbps: float
 
 
-_Sender = int | Writes
+_Sender = int | WriteFlow
 """A port, or a stream of register writes."""
 
 # OR-Tools has no types for these.
@@ -84,14 +84,14 @@ class Flows:
     `visit_prices` are the hops that it costs to pass through each switch.
     """
 
-    def __init__(self, site: Site, view: View, visit_prices: Vector, effort: Effort) -> None:
+    def __init__(self, site: Site, view: NetworkView, visit_prices: Vector, effort: PlacingEffort) -> None:
         # Importing OR-Tools takes a third of a second, and most placements never come here.
         from ortools.linear_solver import pywraplp
 
         self._site = site
         self._view = view
         self._effort = effort
-        self._traffic = Traffic(site.chain)
+        self._traffic = TrafficMatrix(site.chain)
         self._total_mbps = sum(self._traffic.sent_mbps.values()) or 1.0
         self._solver = pywraplp.Solver.CreateSolver("GLOP")
         self._solver.SetSolverSpecificParametersAsString(_SOLVER_PARAMETERS)
@@ -100,7 +100,7 @@ class Flows:
         self._columns: dict[tuple[_Sender, object], _Column] = {}
         self._shares: list[tuple[_Column, float]] = []
 
-    def solve(self, host_prices: Sequence[Vector], writes: Sequence[Writes] = ()) -> list[EcmpPath] | None:
+    def solve(self, host_prices: Sequence[Vector], writes: Sequence[WriteFlow] = ()) -> list[EcmpPath] | None:
         """Returns ECMP paths that carry all demand within every limit, or None if there are none.
 
         `host_prices` are in hops, for each segment and switch, and infinite where it may not run.
@@ -178,8 +178,8 @@ class Flows:
         self, sender: _Sender, link_prices: Vector, host_prices: Sequence[Vector]
     ) -> tuple[EcmpPath | None, Load] | None:
         """Returns the sender's cheapest path with its load. Of register writes only the load matters."""
-        too_small = self._links.too_small_for(sender.mbps if isinstance(sender, Writes) else 0.0)
-        if isinstance(sender, Writes):
+        too_small = self._links.too_small_for(sender.mbps if isinstance(sender, WriteFlow) else 0.0)
+        if isinstance(sender, WriteFlow):
             walks = Walks(self._view, np.where(too_small, np.inf, link_prices), self._effort)
             switches = walks.between(sender.owner, sender.standby)
             return (None, dict.fromkeys(pairwise(switches), sender.mbps)) if switches else None
@@ -210,9 +210,9 @@ class Flows:
         return float(hops) * (self._traffic.sent_mbps[path.port] or _IDLE_SHARE * self._total_mbps)
 
     def _sent_mbps(self, sender: _Sender) -> float:
-        return sender.mbps if isinstance(sender, Writes) else self._traffic.sent_mbps[sender]
+        return sender.mbps if isinstance(sender, WriteFlow) else self._traffic.sent_mbps[sender]
 
-    def _keep_to_one_path(self, stream: Writes) -> bool:
+    def _keep_to_one_path(self, stream: WriteFlow) -> bool:
         """Closes all but the busiest path of writes that the solution has spread. False if it has not."""
         used = [(share, column) for column, share in self._shares if column.sender == stream]
         if len(used) < 2:
@@ -234,13 +234,15 @@ class Flows:
 
 def _group(sender: _Sender) -> int:
     """Names the load that a sender's new load replaces: its port's, or that of all register writes."""
-    return WRITES if isinstance(sender, Writes) else sender
+    return WRITES if isinstance(sender, WriteFlow) else sender
 
 
 class _LinkLimits:
     """The rows of the programme that bound the load on links. Each is made when a path first needs it."""
 
-    def __init__(self, site: Site, view: View, solver: Any, total_mbps: float, visit_prices: Vector) -> None:
+    def __init__(
+        self, site: Site, view: NetworkView, solver: Any, total_mbps: float, visit_prices: Vector
+    ) -> None:
         self._site = site
         self._solver = solver
         self._total_mbps = total_mbps

@@ -11,10 +11,10 @@ from tasuki.place import blockers
 from tasuki.place.gate import gate, routing_faults
 from tasuki.place.hosts import Site, fewest_hops
 from tasuki.place.model import GENERATIONS, Copies, Occupancy, Placement, Routing, most_route_entries
-from tasuki.place.network import FAR, View
+from tasuki.place.network import FAR, NetworkView
 from tasuki.place.relayout import Layouts, Relaid
 from tasuki.place.routes import EcmpPath, lay_primary
-from tasuki.place.search.effort import Effort
+from tasuki.place.search.effort import PlacingEffort
 
 _TRIES_FOR_ENTRIES = 3
 _MS_PER_ENTRY = 0.08
@@ -34,9 +34,9 @@ class Faults:
 
 def propose(
     site: Site,
-    view: View,
+    view: NetworkView,
     copies: Copies,
-    effort: Effort,
+    effort: PlacingEffort,
     given: Sequence[EcmpPath] = (),
     *,
     layouts: Layouts | None = None,
@@ -76,10 +76,10 @@ def propose(
 
 def _route(
     site: Site,
-    view: View,
+    view: NetworkView,
     copies: Copies,
     occupancy: Occupancy,
-    effort: Effort,
+    effort: PlacingEffort,
     given: Sequence[EcmpPath],
     without_bypasses: frozenset[str] = frozenset(),
 ) -> Placement | Faults:

@@ -8,12 +8,12 @@ import numpy as np
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
-from tasuki.place.hosts import Chooser, Prices, Room, Shortage, Site, Tactics, succeed_in_turns
+from tasuki.place.hosts import Chooser, HostRoom, Prices, Shortage, Site, Tactics, succeed_in_turns
 from tasuki.place.hosts.best_fit import largest_first, take_best_fits
 from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, fewest_copies, single_failures
-from tasuki.place.network import Vector, View
-from tasuki.place.routes import Traffic
-from tasuki.place.search.effort import Effort
+from tasuki.place.network import NetworkView, Vector
+from tasuki.place.routes import TrafficMatrix
+from tasuki.place.search.effort import PlacingEffort
 from tasuki.place.search.one_wave import with_late_spares
 from tasuki.place.search.proposal import Faults, propose
 
@@ -30,7 +30,9 @@ _RESERVED = 100.0
 class QuickSearch:
     """Makes a few attempts to place a chain. Each takes some milliseconds, and changes the next."""
 
-    def __init__(self, site: Site, prices: Prices, seed: int, effort: Effort, *, apart: bool = False) -> None:
+    def __init__(
+        self, site: Site, prices: Prices, seed: int, effort: PlacingEffort, *, apart: bool = False
+    ) -> None:
         self._apart = apart
         self._site = site
         self._network = site.network
@@ -38,10 +40,10 @@ class QuickSearch:
         self._prices = prices
         self._effort = effort
         self._random = np.random.default_rng([seed, *site.chain.name.encode()])
-        sent_mbps = sum(Traffic(site.chain).sent_mbps.values())
+        sent_mbps = sum(TrafficMatrix(site.chain).sent_mbps.values())
         self._links_filled = math.ceil(sent_mbps / site.network.typical_mbps)
 
-    def run(self, view: View, *, keep: bool) -> Placement | Refusal:
+    def run(self, view: NetworkView, *, keep: bool) -> Placement | Refusal:
         """Returns the first placement with no warning, or else the better of two.
 
         With `keep`, the copies of earlier placements stay where they are.
@@ -54,7 +56,7 @@ class QuickSearch:
             if attempt and self._effort.is_spent:
                 break
             self._effort.spend(_MS_PER_COPY * len(self._chain.segments) * self._chain.service.copies)
-            room = Room(self._site, may_relay=True)
+            room = HostRoom(self._site, may_relay=True)
             copies = self._choose(view, room, tactics, keep=keep)
             if isinstance(copies, Shortage):
                 failures.append([blockers.of_shortage(self._site, copies)])
@@ -78,29 +80,31 @@ class QuickSearch:
             return min(placements, key=_flaws)
         return Refusal(blockers.merged(failures))
 
-    def first_choice(self, view: View) -> Copies | Shortage:
+    def first_choice(self, view: NetworkView) -> Copies | Shortage:
         """Returns the copies that `run` would route first."""
-        return self._choose(view, Room(self._site), self._first_tactics(), keep=True)
+        return self._choose(view, HostRoom(self._site), self._first_tactics(), keep=True)
 
     def _first_tactics(self) -> Tactics:
         bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
         return Tactics(bias, chains=min(self._chain.service.copies, self._links_filled), apart=self._apart)
 
-    def _choose(self, view: View, room: Room, tactics: Tactics, *, keep: bool) -> Copies | Shortage:
+    def _choose(
+        self, view: NetworkView, room: HostRoom, tactics: Tactics, *, keep: bool
+    ) -> Copies | Shortage:
         kept = self._keep_copies(room) if keep else [[] for _ in self._chain.segments]
         wanted = fewest_copies(self._chain, self._site.serving) if keep and self._site.without_spares else ()
         return Chooser(view, room, self._chain, self._prices, kept, tactics, wanted).choose()
 
-    def in_turns(self, view: View) -> Placement | None:
+    def in_turns(self, view: NetworkView) -> Placement | None:
         """Puts each new segment on the hosts of a segment that retires, if that works."""
-        room = Room(self._site)
+        room = HostRoom(self._site)
         copies = succeed_in_turns(self._site, room, self._keep_copies(room))
         found = propose(self._site, view, copies, self._effort) if copies else None
         return found if isinstance(found, Placement) else None
 
-    def by_best_fit(self, view: View) -> Placement | None:
+    def by_best_fit(self, view: NetworkView) -> Placement | None:
         """Packs the chain as the plan of a carving does, so that what needs no carving is placed."""
-        site, room = self._site, Room(self._site, may_relay=True)
+        site, room = self._site, HostRoom(self._site, may_relay=True)
         copies = self._keep_copies(room)
         for index in largest_first(self._chain):
             row, wanted = copies[index], self._chain.service.copies
@@ -111,14 +115,14 @@ class QuickSearch:
         found = propose(site, view, tuple(map(tuple, copies)), self._effort, layouts=room.layouts)
         return found if isinstance(found, Placement) else None
 
-    def _keep_copies(self, room: Room) -> list[list[Copy]]:
+    def _keep_copies(self, room: HostRoom) -> list[list[Copy]]:
         """Returns each segment's copies that stay, which take their room before anything else can."""
         kept: dict[str, dict[str, Copy]] = {segment.id: {} for segment in self._chain.segments}
         for earlier in filter(None, (self._site.previous, self._site.serving)):
             self._keep_from(earlier, room, kept)
         return [list(copies.values()) for copies in kept.values()]
 
-    def _keep_from(self, earlier: Placed, room: Room, kept: dict[str, dict[str, Copy]]) -> None:
+    def _keep_from(self, earlier: Placed, room: HostRoom, kept: dict[str, dict[str, Copy]]) -> None:
         """Adds an earlier placement's copies to `kept`, for those segments that do not have enough yet."""
         wanted = self._chain.service.copies
         wants_fewer = wanted < earlier[0].service.copies
@@ -137,7 +141,7 @@ class QuickSearch:
 
     def _reserving_for(self, segment: int, tactics: Tactics) -> Tactics:
         """Keeps the other segments off the switches that have room for this one, the roomiest most."""
-        fullness = Room(self._site).fullness(self._chain.segments[segment], evicting=True)
+        fullness = HostRoom(self._site).fullness(self._chain.segments[segment], evicting=True)
         reserved = _RESERVED * (fullness <= 1) * (2 - np.minimum(1, fullness))
         bias = []
         for other, row in enumerate(tactics.bias):

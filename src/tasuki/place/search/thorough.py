@@ -17,12 +17,12 @@ from itertools import count
 
 import numpy as np
 
-from tasuki.place.hosts import Prices, Room, Site, crowded_switches
+from tasuki.place.hosts import HostRoom, Prices, Site, crowded_switches
 from tasuki.place.model import Copies, Copy, Placement
-from tasuki.place.network import Vector, View
-from tasuki.place.routes import EcmpPath, Traffic, entries_are_scarce, writes_mbps
-from tasuki.place.search.effort import Effort
-from tasuki.place.search.flows import Flows, Writes
+from tasuki.place.network import NetworkView, Vector
+from tasuki.place.routes import EcmpPath, TrafficMatrix, entries_are_scarce, writes_mbps
+from tasuki.place.search.effort import PlacingEffort
+from tasuki.place.search.flows import Flows, WriteFlow
 from tasuki.place.search.proposal import Faults, propose
 
 _EXTRA_COPY = 20.0
@@ -65,7 +65,13 @@ class _Packing:
 
 
 def search_thoroughly(
-    site: Site, view: View, prices: Prices, seed: int, effort: Effort, *, may_repack: bool = False
+    site: Site,
+    view: NetworkView,
+    prices: Prices,
+    seed: int,
+    effort: PlacingEffort,
+    *,
+    may_repack: bool = False,
 ) -> Placement | None:
     """Returns the first placement found before the effort is spent.
 
@@ -77,12 +83,14 @@ def search_thoroughly(
     allowed_ms, packing = effort.left_ms, _Packing(is_joint=False)
     found = _search(site, view, prices, seed, effort, packing)
     if found is None and may_repack and packing.has_failed:
-        return _search(site, view, prices, seed, Effort(allowed_ms, effort.whole), _Packing(is_joint=True))
+        return _search(
+            site, view, prices, seed, PlacingEffort(allowed_ms, effort.whole), _Packing(is_joint=True)
+        )
     return found
 
 
 def _search(
-    site: Site, view: View, prices: Prices, seed: int, effort: Effort, packing: _Packing
+    site: Site, view: NetworkView, prices: Prices, seed: int, effort: PlacingEffort, packing: _Packing
 ) -> Placement | None:
     visit_prices = np.where(crowded_switches(site), _CROWDED, 0.0)
     if site.contest and entries_are_scarce(site.network, site.chain, site.contest.held):
@@ -101,11 +109,11 @@ class _Search:
     def __init__(
         self,
         site: Site,
-        view: View,
+        view: NetworkView,
         prices: Prices,
         visit_prices: Vector,
         seed: int,
-        effort: Effort,
+        effort: PlacingEffort,
         packing: _Packing,
     ) -> None:
         self._packing = packing
@@ -116,7 +124,7 @@ class _Search:
         self._network = site.network
         self._segments = site.chain.segments
         self._wanted = site.chain.service.copies
-        self._traffic = Traffic(site.chain)
+        self._traffic = TrafficMatrix(site.chain)
         self._flows = Flows(site, view, visit_prices, effort)
         to_ports = [view.hops_from_all(endpoint) for endpoint in self._traffic.endpoints.values()]
         self._hops_to_ports = np.mean(to_ports, axis=0)
@@ -147,7 +155,7 @@ class _Search:
     def _explore(self, branch: _Branch) -> Placement | Faults | list[_Branch]:
         """Makes the next choice in each way, or finishes the placement if none is left to make."""
         self._effort.spend(_MS_PER_SEGMENT * len(self._segments))
-        room = Room(self._site)
+        room = HostRoom(self._site)
         copies: list[list[Copy]] = [[] for _ in self._segments]
         for index, copy in branch.taken:
             room.take(self._segments[index], copy)
@@ -179,7 +187,7 @@ class _Search:
         """Whether a segment has the copies that were asked for, and one that is ready for the flip."""
         return len(copies) >= self._wanted and not all(copy.late for copy in copies)
 
-    def _new_copy_prices(self, branch: _Branch, room: Room, copies: Sequence[Sequence[Copy]]) -> Vector:
+    def _new_copy_prices(self, branch: _Branch, room: HostRoom, copies: Sequence[Sequence[Copy]]) -> Vector:
         """Prices one more copy of each segment on each switch."""
         prices = self._bias + [self._prices.of_copy(room, segment) for segment in self._segments]
         for index, switch in branch.no_copy:
@@ -236,7 +244,7 @@ class _Search:
         return self._network.switches[int(np.argmin(costs))]
 
     def _children(
-        self, branch: _Branch, room: Room, copies: Sequence[Sequence[Copy]], spot: _Spot
+        self, branch: _Branch, room: HostRoom, copies: Sequence[Sequence[Copy]], spot: _Spot
     ) -> list[_Branch]:
         """Returns a branch for each way to put a copy on the spot, best first, and one for not doing so."""
         index, switch = spot
@@ -260,7 +268,7 @@ class _Search:
         advised, *others = children
         return [advised, *(replace(other, discrepancies=branch.discrepancies + 1) for other in others)]
 
-    def _repacked(self, branch: _Branch, room: Room, spot: _Spot, *, may_be_late: bool) -> list[_Branch]:
+    def _repacked(self, branch: _Branch, room: HostRoom, spot: _Spot, *, may_be_late: bool) -> list[_Branch]:
         """Returns the branch in which the switch's new copies make room for one more, if they can."""
         index, switch = spot
         self._effort.spend(_MS_PER_REPACKING)
@@ -273,7 +281,7 @@ class _Search:
             taken.append((other, repacked.get(self._segments[other].id, copy) if is_here else copy))
         return [replace(branch, taken=(*taken, (index, repacked[self._segments[index].id])))]
 
-    def _offers(self, room: Room, spot: _Spot, *, has_copy: bool, as_owner: bool) -> Iterator[Copy]:
+    def _offers(self, room: HostRoom, spot: _Spot, *, has_copy: bool, as_owner: bool) -> Iterator[Copy]:
         """Yields the copy that is there already, or the new ones that fit: early or late, as is likelier."""
         index, switch = spot
         segment = self._segments[index]
@@ -297,7 +305,7 @@ class _Search:
         for index, (segment, row) in enumerate(zip(self._segments, copies, strict=True)):
             host_prices[index, self._numbers(row[:1] if segment.registers else row)] = 0
             if segment.registers and len(row) > 1 and self._traffic.pps:
-                writes.append(Writes(row[0].switch, row[1].switch, writes_mbps(segment, self._traffic)))
+                writes.append(WriteFlow(row[0].switch, row[1].switch, writes_mbps(segment, self._traffic)))
         if writes:
             beside_writes = self._flows.solve(list(host_prices), writes)
             if beside_writes is None:

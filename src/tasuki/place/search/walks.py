@@ -9,9 +9,9 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from tasuki.place.network import FAR, Vector, View
+from tasuki.place.network import FAR, NetworkView, Vector
 from tasuki.place.routes import EcmpPath, Path
-from tasuki.place.search.effort import Effort
+from tasuki.place.search.effort import PlacingEffort
 
 _MS_PER_ROUND = 0.02
 _MS_PER_LINK = 5e-6
@@ -20,7 +20,7 @@ _MS_PER_LINK = 5e-6
 class Walks:
     """`link_prices` are for each Mbit/s, in the order of `view.links`, and all above zero."""
 
-    def __init__(self, view: View, link_prices: Vector, effort: Effort) -> None:
+    def __init__(self, view: NetworkView, link_prices: Vector, effort: PlacingEffort) -> None:
         self._view = view
         self._network = view.network
         self._link_prices = link_prices

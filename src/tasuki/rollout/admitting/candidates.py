@@ -70,7 +70,7 @@ class Candidate:
         draft.releases[self.release.serial] = self.release
 
 
-class _Turn(NamedTuple):
+class _RehearsalTurn(NamedTuple):
     """A rehearsal's place in the order in which they began, and its schedule."""
 
     number: int
@@ -87,7 +87,7 @@ class Candidates:
         self._held: list[tuple[str, Candidate]] = []
         self._awaited: dict[str, Callable[[], Procedure[None]]] = {}
         self._turns = itertools.count(1)
-        self._latest = _Turn(0, Schedule())
+        self._latest = _RehearsalTurn(0, Schedule())
         # Planning goes on, and takes the serial that a candidate was given. No stored serial is negative.
         self._own_serials = itertools.count(-1, -1)
 
@@ -196,7 +196,7 @@ class Candidates:
             if isinstance(decided, State) and ordered:
                 loading_first.add_to_timeline(replace(situation, state=decided), candidate.after, ordered)
             if isinstance(decided, State) and number > self._latest.number:
-                self._latest = _Turn(number, verdict.schedule)
+                self._latest = _RehearsalTurn(number, verdict.schedule)
             elif isinstance(decided, State):
                 self._latest.schedule.put_into(decided)
             candidate.is_decided = isinstance(decided, State)

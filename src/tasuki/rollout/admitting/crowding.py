@@ -8,7 +8,7 @@ from tasuki.place import Chain, first_limits
 from tasuki.place.hosts import Site, idle_share_is_low
 from tasuki.place.hosts.room import KEPT_IDLE_SHARE
 from tasuki.place.scraps import hosts_wanted, plan_carving
-from tasuki.rollout.admitting.queue import Queue, Rank
+from tasuki.rollout.admitting.queue import Rank, SlotQueue
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.view.fullness import idle_switches, is_crowded
 from tasuki.rollout.view.jobs import Outcome, Procedure
@@ -44,7 +44,7 @@ class Arrivals:
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
-        self._queue = Queue(
+        self._queue = SlotQueue(
             now, lambda _: now().policy.arrivals_when_crowded if self.would_fill_the_fabric() else math.inf
         )
         self._chains: list[Chain] = []

@@ -37,7 +37,7 @@ _WHY = "Copies move to make room for another deployment."
 
 
 @dataclass(frozen=True, slots=True)
-class PlannedMove:
+class MoveForRoom:
     """A deployment that is to run the same version from a new placement, and perhaps from a new split."""
 
     deployment: str
@@ -51,7 +51,7 @@ class PlannedMove:
 class RoomPlan:
     """The moves in order, and then where the new version goes."""
 
-    moves: tuple[PlannedMove, ...]
+    moves: tuple[MoveForRoom, ...]
     placement: Placement
 
 
@@ -191,14 +191,14 @@ class RoomMaker:
                 has_new_splits = True
         return has_new_splits
 
-    def _planned_moves(self, found: RoomMade, movable: _Movable) -> tuple[PlannedMove, ...]:
+    def _planned_moves(self, found: RoomMade, movable: _Movable) -> tuple[MoveForRoom, ...]:
         moves = []
         builds = {name: release.build for name, (_, release) in movable.items()}
         for chain, placement in found.moves:
             deployment, release = movable[chain.name]
             splits = [Compiled(release.build, {}), *self._other_splits.get(release.serial, ())]
             compiled = next(split for split in splits if split.build.chain == chain)
-            moves.append(PlannedMove(deployment.id, release.version, builds[chain.name], compiled, placement))
+            moves.append(MoveForRoom(deployment.id, release.version, builds[chain.name], compiled, placement))
             builds[chain.name] = compiled.build
         return tuple(moves)
 
@@ -212,7 +212,7 @@ class RoomMaker:
         outcome = yield from try_out(situation, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, Refusal) else None
 
-    def _begin(self, move: PlannedMove, situation: Situation) -> State | Refusal:
+    def _begin(self, move: MoveForRoom, situation: Situation) -> State | Refusal:
         """Give the state in which a move is under way, unless its deployment has changed meanwhile."""
         deployment = situation.state.deployments.get(move.deployment)
         release = _release_at_rest(situation.state, deployment) if deployment else None

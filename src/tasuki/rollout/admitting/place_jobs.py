@@ -27,7 +27,7 @@ from tasuki.rollout.wishes.pins import pin_faults, pins_in_the_way
 
 
 @dataclass(frozen=True, slots=True)
-class Move:
+class ReleaseMove:
     """A release to place again, off some switches. A `successor` that is paused or stalled waits behind it.
 
     Its copies stay where they can, unless it is placed `afresh`, or `loosely` to shorten its routes.
@@ -47,7 +47,7 @@ class Move:
 def find_placement(
     deployment: str,
     chain: Chain,
-    move: Move | None,
+    move: ReleaseMove | None,
     undrainable: frozenset[str],
     seed: int,
     tenant: str | None,
@@ -99,7 +99,7 @@ def find_placement(
     return placement
 
 
-def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: Move) -> PlaceJob | None:
+def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: ReleaseMove) -> PlaceJob | None:
     """Return a job that takes from switches which cannot be drained only the copies that they never loaded.
 
     A release that went live without its spares may need those switches for the copies that it has.
@@ -126,7 +126,7 @@ def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: Move) -> P
     )
 
 
-def place_move(deployment: str, move: Move, situation: Situation) -> Placement | Refusal:
+def place_move(deployment: str, move: ReleaseMove, situation: Situation) -> Placement | Refusal:
     """Place a release again, with one try."""
     return place_job(situation, deployment, move.old.chain, move).run(situation.network)
 
@@ -135,7 +135,7 @@ def place_job(
     situation: Situation,
     deployment: str,
     chain: Chain,
-    move: Move | None,
+    move: ReleaseMove | None,
     undrainable: frozenset[str] = frozenset(),
     seed: int = 0,
 ) -> PlaceJob:
@@ -189,7 +189,7 @@ def _loaded_on_free_switches(situation: Situation, chain: Chain) -> dict[str, li
     }
 
 
-def _hops_per_s(policy: Policy, move: Move | None) -> float:
+def _hops_per_s(policy: Policy, move: ReleaseMove | None) -> float:
     if move is None:
         return policy.edit_hops_per_s
     return 0.0 if move.loosely else policy.move_hops_per_s

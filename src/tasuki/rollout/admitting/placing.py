@@ -15,9 +15,9 @@ from tasuki.place import (
 from tasuki.place.relayout import Relaid
 from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.candidates import Candidate, Candidates, try_out, were_all_accepted
-from tasuki.rollout.admitting.place_jobs import Move, find_placement
-from tasuki.rollout.admitting.queue import Queue, Rank
-from tasuki.rollout.admitting.retries import Races, Search, SearchLog, Suspects
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
+from tasuki.rollout.admitting.queue import Rank, SlotQueue
+from tasuki.rollout.admitting.retries import PlacementSearch, Races, SearchLog, UndrainableSwitches
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
@@ -40,7 +40,7 @@ class _Placing:
     deployment: str
     chain: Chain
     decide: Decide
-    move: Move | None
+    move: ReleaseMove | None
     dry: bool
     tenant: str | None
     searches: SearchLog
@@ -59,11 +59,11 @@ class Placer:
         self._now = now
         self._tenants_placing: set[str] = set()
         self._races = Races(now)
-        self._suspects = Suspects(now)
+        self._suspects = UndrainableSwitches(now)
         # A drain moves most deployments at once, and an edit must not wait for one of those moves to end.
-        self._placers = Queue(now, lambda rank: max(1, now().policy.placers - (rank is Rank.MOVE)))
+        self._placers = SlotQueue(now, lambda rank: max(1, now().policy.placers - (rank is Rank.MOVE)))
         # On thin links most candidates are turned back, and meanwhile hold room that obstructs the others.
-        self._obstructed = Queue(now, lambda _: now().policy.obstructed_searches)
+        self._obstructed = SlotQueue(now, lambda _: now().policy.obstructed_searches)
         self.right_of_way = rest.RightOfWay(now)
         self.arrivals = crowding.Arrivals(now)
         self.candidates = Candidates(now)
@@ -75,7 +75,7 @@ class Placer:
         chain: Chain,
         decide: Decide,
         *,
-        move: Move | None = None,
+        move: ReleaseMove | None = None,
         may_wait: bool = True,
         dry: bool = False,
         tenant: str | None = None,
@@ -170,7 +170,9 @@ class Placer:
             raise UnavailableError(f"Other changes kept taking the room for {placing.chain.name}.")
         return outcome
 
-    def _try_one_placement(self, placing: _Placing, search: Search) -> Procedure[State | Refusal | None]:
+    def _try_one_placement(
+        self, placing: _Placing, search: PlacementSearch
+    ) -> Procedure[State | Refusal | None]:
         """Return None if the search should go on, with what it has learnt."""
         placement: Placement | Refusal | None = search.placement
         if not isinstance(placement, Placement) or placement.hosts() & self._now().switches_to_avoid():
@@ -210,7 +212,7 @@ class Placer:
         is_new = placing.deployment not in self._now().state.deployments
         return Rank.MOVE if placing.move else Rank.FIRST_VERSION if is_new else Rank.EDIT
 
-    def _ask_placer(self, placing: _Placing, search: Search) -> Procedure[Placement | Refusal]:
+    def _ask_placer(self, placing: _Placing, search: PlacementSearch) -> Procedure[Placement | Refusal]:
         """Place beside the candidates. Retry if a candidate that took the room is then rejected."""
         policy = self._now().policy
         # With one placer they take turns anyway. Waiting would only let the next placement want the same
@@ -236,13 +238,13 @@ class Placer:
         return placement
 
     def _place_once(
-        self, placing: _Placing, search: Search, *, sees_rivals: bool
+        self, placing: _Placing, search: PlacementSearch, *, sees_rivals: bool
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         rank, work = self._rank(placing), self._place_now(placing, search, sees_rivals=sees_rivals)
         return (yield from self._placers.in_turn(rank, work, at_once=self._races.favoured is search))
 
     def _place_now(
-        self, placing: _Placing, search: Search, *, sees_rivals: bool
+        self, placing: _Placing, search: PlacementSearch, *, sees_rivals: bool
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:

@@ -25,13 +25,13 @@ class Rank(enum.IntEnum):
 
 
 @dataclass(eq=False, slots=True)
-class _Turn:
+class _QueueTurn:
     rank: Rank
     due_s: float
     has_come: bool = False
 
 
-class Queue:
+class SlotQueue:
     """A queue for slots.
 
     `places` gives the most procedures that may be at work when one of some rank joins.
@@ -40,12 +40,12 @@ class Queue:
     def __init__(self, now: Callable[[], Situation], places: Callable[[Rank], float]) -> None:
         self._now = now
         self._places = places
-        self._waiting: list[_Turn] = []
+        self._waiting: list[_QueueTurn] = []
         self._working = 0
 
     def in_turn(self, rank: Rank, work: Procedure[Outcome], *, at_once: bool = False) -> Procedure[Outcome]:
         """Do some work once it has a place, or `at_once` and beyond their number."""
-        turn = _Turn(rank, self._now().now_s + rank * self._now().policy.head_start_s)
+        turn = _QueueTurn(rank, self._now().now_s + rank * self._now().policy.head_start_s)
         insort(self._waiting, turn, key=lambda each: each.due_s)
         try:
             if at_once:
@@ -68,7 +68,7 @@ class Queue:
                 return
             self._let_in(turn)
 
-    def _let_in(self, turn: _Turn) -> None:
+    def _let_in(self, turn: _QueueTurn) -> None:
         self._waiting.remove(turn)
         self._working += 1
         turn.has_come = True

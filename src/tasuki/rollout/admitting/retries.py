@@ -2,7 +2,7 @@
 
 Placements are made side by side, and the first at the gate takes the room. On a full fabric they all want the
 same room, so a slow placement could lose every race: `Races` lets it win. And a request may run out of time
-while its search is getting on well: its repeat takes up the `Search` where it stopped.
+while its search is getting on well: its repeat takes up the `PlacementSearch` where it stopped.
 """
 
 from collections.abc import Callable
@@ -23,11 +23,11 @@ class Races:
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
-        self.favoured: Search | None = None
+        self.favoured: PlacementSearch | None = None
         self._favoured_until_s = 0.0
         self._standing_back = 0
 
-    def favour(self, search: "Search", placing: Procedure[Outcome]) -> Procedure[Outcome]:
+    def favour(self, search: "PlacementSearch", placing: Procedure[Outcome]) -> Procedure[Outcome]:
         """Make a placement that no other overtakes. If its turn takes too long, it goes ahead unfavoured."""
         deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
         yield from until(lambda: self._is_free() or self._now().now_s >= deadline_s)
@@ -52,7 +52,7 @@ class Races:
         return self.favoured is None and not self._standing_back
 
 
-class Suspects:
+class UndrainableSwitches:
     """The switches that rehearsals have lately found impossible to drain, for whichever deployment.
 
     Nobody can load such a switch, so it stays roomy, and every placement would choose it in its turn.
@@ -72,7 +72,7 @@ class Suspects:
 
 
 @dataclass(slots=True)
-class Search:
+class PlacementSearch:
     """How far the search for one chain's placement has come. `placement` has yet to be accepted.
 
     `obstacle` is the first that a rehearsal met, and `undrainable` are the switches that any has blamed.
@@ -94,12 +94,12 @@ class Search:
 class SearchLog:
     """An edit's searches: its own are `begun`, and any of the request that it repeats are `inherited`."""
 
-    inherited: list[Search] = field(default_factory=list)
-    begun: list[Search] = field(default_factory=list)
+    inherited: list[PlacementSearch] = field(default_factory=list)
+    begun: list[PlacementSearch] = field(default_factory=list)
 
-    def begin(self, chain: Chain, *, is_dry: bool) -> Search:
+    def begin(self, chain: Chain, *, is_dry: bool) -> PlacementSearch:
         """Take up the first inherited search of this chain, or else start one."""
-        search = Search(chain, is_dry)
+        search = PlacementSearch(chain, is_dry)
         for index, earlier in enumerate(self.inherited):
             if (earlier.chain, earlier.is_dry) == (chain, is_dry):
                 search = self.inherited.pop(index)
@@ -115,7 +115,7 @@ class CutShort:
     deployment: str
     version: int
     document: str
-    searches: tuple[Search, ...]
+    searches: tuple[PlacementSearch, ...]
     hindrances: frozenset[str]
     at_s: float
 
@@ -124,5 +124,5 @@ class CutShort:
         if self.hindrances <= situation.hindrances():
             return SearchLog(list(self.searches))
         return SearchLog(
-            [Search(each.chain, each.is_dry, placement=each.placement) for each in self.searches]
+            [PlacementSearch(each.chain, each.is_dry, placement=each.placement) for each in self.searches]
         )

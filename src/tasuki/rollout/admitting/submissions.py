@@ -7,9 +7,9 @@ from tasuki.fabric import Reason, Service
 from tasuki.place import (
     Placement,
 )
-from tasuki.rollout.admitting.making_room import PlannedMove
+from tasuki.rollout.admitting.making_room import MoveForRoom
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
-from tasuki.rollout.model.guards import Guard
+from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.heritage import Heritage
 from tasuki.rollout.model.records import TokenRole
 from tasuki.rollout.model.state import State, Tenant, version_key
@@ -19,7 +19,7 @@ from tasuki.rollout.wishes import intent, tenancy
 
 
 @dataclass(frozen=True, slots=True)
-class Caller:
+class Requester:
     """Who is asking. `tenant` and `rights` are None for the operator. A named token is `OWNER/NAME`."""
 
     name: str
@@ -48,14 +48,14 @@ class Submission:
     name: str
     service: Service
     document: str
-    caller: Caller
+    caller: Requester
     fresh_id: str
     idempotency_key: str | None = None
     base_version: int | None = None
     restores: int | None = None
     rejects: bool = False
     """Whether it is a guard's undo, which marks the version before it as bad."""
-    guard: Guard | None = None
+    guard: GuardRecord | None = None
     arrived_s: float | None = None
     message: str = ""
     sent: str = ""
@@ -137,7 +137,7 @@ class Proposal:
     edit: intent.Edit
     split: bytes
     """The blob that the build names. A dry run does not store it."""
-    moves: tuple[PlannedMove, ...] = ()
+    moves: tuple[MoveForRoom, ...] = ()
 
     def suppose_live(self, draft: Situation) -> None:
         """Edit a draft of the fabric at rest, as if this had been carried out."""

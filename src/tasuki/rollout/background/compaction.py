@@ -15,7 +15,7 @@ from tasuki.fabric import Refusal
 from tasuki.place import Placement, lacks_room
 from tasuki.place.scraps import fills_a_switch
 from tasuki.rollout.admitting.admission import Admission
-from tasuki.rollout.admitting.place_jobs import Move, find_placement
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
 from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.background.shortening import is_less_safe
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -83,7 +83,7 @@ class Compaction:
             if intent.lowers_the_mtu(old, new.build, self._now().fabric.mtu_bytes):
                 return None
             outlook, _ = self._admission.candidates.outlook(name)
-            move = Move(old, outlook.switches_to_avoid() | sparse.switches)
+            move = ReleaseMove(old, outlook.switches_to_avoid() | sparse.switches)
             arguments = name, new.build.chain, move, fullness.idle_switches(outlook), 0, None
             placement = yield from in_worker(outlook, partial(find_placement, *arguments))
             if isinstance(placement, Placement) and not is_less_safe(old, placement):

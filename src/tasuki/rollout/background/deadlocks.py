@@ -18,11 +18,11 @@ from functools import partial
 from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement
-from tasuki.rollout.admitting.place_jobs import Move, find_placement
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
 from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.draining.switches import reserve_detours
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.indexed import Stamp
+from tasuki.rollout.model.indexed import TableToken
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing.rest import is_stalled
@@ -44,7 +44,7 @@ class Exchange:
     rehearsed: rehearsal.Rehearsed
 
 
-def take_room(situation: Situation, deployment: Deployment, move: Move) -> Procedure[State | None]:
+def take_room(situation: Situation, deployment: Deployment, move: ReleaseMove) -> Procedure[State | None]:
     """Make a move that has found no free room, if its release is stalled and others can give way to it."""
     latest = situation.state.deployments.get(deployment.id)
     if latest is None or not is_stalled(situation, latest, move.old):
@@ -73,7 +73,9 @@ def able_to_give_way(situation: Situation, *, besides: str) -> list[Deployment]:
     return sorted(found, key=lambda each: -situation.state.target(each).serial)
 
 
-def find(deployment: str, move: Move, others: Sequence[Deployment], situation: Situation) -> Exchange | None:
+def find(
+    deployment: str, move: ReleaseMove, others: Sequence[Deployment], situation: Situation
+) -> Exchange | None:
     """Search for an exchange in which one of the others gives way, or else all of them do."""
     groups = [(each,) for each in others[: situation.policy.most_searches_for_room]]
     for group in dict.fromkeys((*groups, tuple(others))):
@@ -82,13 +84,15 @@ def find(deployment: str, move: Move, others: Sequence[Deployment], situation: S
     return None
 
 
-def _exchange_with(others: Sequence[Deployment], name: str, move: Move, given: Situation) -> Exchange | None:
+def _exchange_with(
+    others: Sequence[Deployment], name: str, move: ReleaseMove, given: Situation
+) -> Exchange | None:
     draft = _placed_again(_without_targets(given, others), name, move, as_if_healed=False)
     for other in reversed(others):
         if draft is None:
             break
         draft.state.deployments[other.id] = other
-        anywhere = Move(given.state.target(other), given.state.requested(), afresh=True)
+        anywhere = ReleaseMove(given.state.target(other), given.state.requested(), afresh=True)
         draft = _placed_again(draft, other.id, anywhere, as_if_healed=True)
     if draft is None:
         return None
@@ -107,7 +111,7 @@ def _without_targets(given: Situation, deployments: Sequence[Deployment]) -> Sit
     return draft
 
 
-def _placed_again(before: Situation, name: str, move: Move, *, as_if_healed: bool) -> Situation | None:
+def _placed_again(before: Situation, name: str, move: ReleaseMove, *, as_if_healed: bool) -> Situation | None:
     """Return a draft in which a release has another placement, whose rollout has been rehearsed."""
     supposed, undrainable = before, frozenset[str]()
     if as_if_healed:
@@ -128,7 +132,7 @@ def _placed_again(before: Situation, name: str, move: Move, *, as_if_healed: boo
 
 
 def _healed(given: Situation) -> Situation:
-    draft = replace(given.draft(), observed=replace(given.observed, down={}, pipelines=Stamp()))
+    draft = replace(given.draft(), observed=replace(given.observed, down={}, pipelines=TableToken()))
     draft.state.hold_downs.clear()
     for switch in given.state.nodes.blocked:
         draft.update_node(switch, blocked=())

@@ -14,9 +14,9 @@ import numpy as np
 from tasuki.fabric import StageUse, pack, stage_use
 from tasuki.fabric.packing import could_fit, free_room
 from tasuki.place import ChainSegment, Placement
-from tasuki.place.hosts import Room, Site
-from tasuki.rollout.admitting.making_room import PlannedMove, RoomPlan
-from tasuki.rollout.admitting.place_jobs import Move, find_placement, place_job
+from tasuki.place.hosts import HostRoom, Site
+from tasuki.rollout.admitting.making_room import MoveForRoom, RoomPlan
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement, place_job
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.plans import plans_of
 from tasuki.rollout.model.room import releases_by_host
@@ -29,12 +29,12 @@ _MOST_FROM_A_SWITCH = 4
 _ROOMIEST_TRIED = 8
 
 
-def find_plan(deployment: str, move: Move, given: Situation) -> RoomPlan | None:
+def find_plan(deployment: str, move: ReleaseMove, given: Situation) -> RoomPlan | None:
     """Return the releases that give up spares, and the move's placement after that. It runs in a worker."""
     situation, chain = given.draft(), move.old.chain
     job = place_job(given, deployment, chain, move)
     site = Site(given.network, chain, job.occupancy, serving=job.serving, avoid=job.avoid)
-    room, moves, taken = Room(site), [], set[str]()
+    room, moves, taken = HostRoom(site), [], set[str]()
     needs = [segment for segment, lacking in spares.cornered(given, move.old) for _ in range(lacking)]
     for segment in sorted(needs, key=lambda each: -each.needs.totals().sram_blocks):
         if switch := _free_host(site, room, segment, taken):
@@ -55,7 +55,7 @@ def find_plan(deployment: str, move: Move, given: Situation) -> RoomPlan | None:
     return RoomPlan(tuple(moves), placement) if isinstance(placement, Placement) else None
 
 
-def _free_host(site: Site, room: Room, segment: ChainSegment, taken: Set[str]) -> str | None:
+def _free_host(site: Site, room: HostRoom, segment: ChainSegment, taken: Set[str]) -> str | None:
     fullness = np.where(site.network.mask(taken), np.inf, room.fullness(segment))
     roomiest = np.argsort(fullness, kind="stable")[: min(_ROOMIEST_TRIED, (fullness <= 1).sum())]
     switches = (site.network.switches[number] for number in roomiest)
@@ -121,16 +121,16 @@ def _use_of(switch: str, releases: Set[Release]) -> tuple[StageUse, ...]:
 
 def _without_spares_on(
     switch: str, releases: Mapping[str, Release], situation: Situation
-) -> list[PlannedMove]:
+) -> list[MoveForRoom]:
     """Route each release on the copies that it keeps. Return nothing if one would need a new copy."""
     moves = []
     for name, old in releases.items():
-        move = Move(old, situation.switches_to_avoid() | {switch}, without_spares=True)
+        move = ReleaseMove(old, situation.switches_to_avoid() | {switch}, without_spares=True)
         placement = find_placement(name, old.chain, move, frozenset(), 0, None, situation)
         if (
             not isinstance(placement, Placement)
             or not replace(old, placement=placement).copy_ids <= old.copy_ids
         ):
             return []
-        moves.append(PlannedMove(name, old.version, old.build, Compiled(old.build, {}), placement))
+        moves.append(MoveForRoom(name, old.version, old.build, Compiled(old.build, {}), placement))
     return moves

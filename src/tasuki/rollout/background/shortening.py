@@ -9,7 +9,7 @@ from statistics import fmean
 
 from tasuki.place import Chain, Placement, single_failures
 from tasuki.place.transit import backbone
-from tasuki.rollout.admitting.place_jobs import Move, place_job
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.policy import Policy
@@ -73,7 +73,7 @@ def release_at_rest(situation: Situation, name: str) -> Release | None:
 
 def find_shorter(name: str, old: Release, situation: Situation) -> tuple[Placement, str] | None:
     """Place a release loosely, and say why the result is worth a rollout, if it is. It runs in a worker."""
-    job = place_job(situation, name, old.chain, Move(old, situation.switches_to_avoid(), loosely=True))
+    job = place_job(situation, name, old.chain, ReleaseMove(old, situation.switches_to_avoid(), loosely=True))
     new, policy = job.run(situation.network), situation.policy
     if not isinstance(new, Placement):
         return None

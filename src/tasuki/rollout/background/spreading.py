@@ -7,7 +7,7 @@ Each move leaves fewer such failures than there were, so the moves come to an en
 from collections.abc import Hashable, Iterator
 
 from tasuki.place import Outage, Placement, single_failures
-from tasuki.rollout.admitting.place_jobs import Move, place_move
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_move
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import mapped
@@ -46,7 +46,7 @@ def prospects(situation: Situation, release: Release) -> Hashable:
     return release.serial, situation.hindrances()
 
 
-def find_safer(name: str, move: Move, situation: Situation) -> tuple[Placement, str] | None:
+def find_safer(name: str, move: ReleaseMove, situation: Situation) -> tuple[Placement, str] | None:
     """Place a release again. If fewer failures would stop it there, return the placement and the reason."""
     new = place_move(name, move, situation)
     if not isinstance(new, Placement) or any(copy.evicts or copy.late for row in new.copies for copy in row):

@@ -13,7 +13,7 @@ from dataclasses import replace
 from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement, gate
-from tasuki.rollout.admitting.place_jobs import Move, place_job
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
 from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.state import State
@@ -23,7 +23,7 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
 
-def is_worth_trying(situation: Situation, deployment: Deployment, move: Move) -> bool:
+def is_worth_trying(situation: Situation, deployment: Deployment, move: ReleaseMove) -> bool:
     """Say whether this is the move of a paused deployment that carries no packet for lack of a copy."""
     if not (deployment.paused and move.successor and move.old.serial == deployment.serving):
         return False
@@ -33,7 +33,9 @@ def is_worth_trying(situation: Situation, deployment: Deployment, move: Move) ->
     return any(all(copy.switch in down for copy in copies) for copies in move.old.placement.copies)
 
 
-def find(deployment: Deployment, move: Move, paused: Release, situation: Situation) -> Placement | None:
+def find(
+    deployment: Deployment, move: ReleaseMove, paused: Release, situation: Situation
+) -> Placement | None:
     """Place the paused release after a rebuilt release that was placed without regard to it."""
     job = replace(place_job(situation, deployment.id, move.old.chain, move), successor=None)
     rebuilt = job.run(situation.network)

@@ -15,8 +15,8 @@ from tasuki.place import Placement, first_limits, lacks_room
 from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.making_room import RoomPlan
-from tasuki.rollout.admitting.place_jobs import Move
-from tasuki.rollout.admitting.queue import Queue, Rank
+from tasuki.rollout.admitting.place_jobs import ReleaseMove
+from tasuki.rollout.admitting.queue import Rank, SlotQueue
 from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.background import deadlocks, displacing, spreading, trading
 from tasuki.rollout.background.compaction import Compaction, Sparse
@@ -102,7 +102,7 @@ class Upkeep:
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._shortening = Shortening(now().now_s)
         self._looked_at_all_s = -float("inf")
-        self._displacing = Queue(now, lambda _: 1)
+        self._displacing = SlotQueue(now, lambda _: 1)
         self._compaction, self._compacting_budget = Compaction(now, admission), Budget()
 
     def due(self) -> Iterator[Procedure[None]]:
@@ -146,7 +146,9 @@ class Upkeep:
 
     # Moves
 
-    def _report_overdue(self, situation: Situation, moves: dict[str, Move]) -> Iterator[Procedure[None]]:
+    def _report_overdue(
+        self, situation: Situation, moves: dict[str, ReleaseMove]
+    ) -> Iterator[Procedure[None]]:
         """Report the moves that have long been neither made nor given up, whatever keeps them.
 
         The search goes on, and may take minutes. Drains are decided without it meanwhile.
@@ -164,7 +166,7 @@ class Upkeep:
             else:
                 self._awaited_since_s[name] = since_s
 
-    def _move(self, deployment: Deployment, move: Move) -> Procedure[None]:
+    def _move(self, deployment: Deployment, move: ReleaseMove) -> Procedure[None]:
         """Make a move, or report that it cannot be made, so that no drain waits for it."""
         situation = self._now()
         setbacks = situation.memory.moves
@@ -192,7 +194,7 @@ class Upkeep:
             self._awaited_since_s.pop(deployment.id, None)
             self._moves_made[deployment.id] += 1
 
-    def _try_moving(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal]:
+    def _try_moving(self, deployment: Deployment, move: ReleaseMove) -> Procedure[State | Refusal]:
         """Place a release again. If it fits nowhere, others move or it is split again, but not each time.
 
         If a target cannot move at all, the version that serves still may.
@@ -228,11 +230,11 @@ class Upkeep:
             return moved if isinstance(moved, State) else outcome
         return outcome
 
-    def _is_one_of_many_spares(self, move: Move) -> bool:
+    def _is_one_of_many_spares(self, move: ReleaseMove) -> bool:
         """If each of them waited for the little room of a full fabric, edits would wait behind them all."""
         return not move.without_spares and spares.are_rebuilt_afterwards(self._now())
 
-    def _move_cornered(self, deployment: Deployment, move: Move) -> Procedure[State | None]:
+    def _move_cornered(self, deployment: Deployment, move: ReleaseMove) -> Procedure[State | None]:
         """Give a release the copies that a drain waits for: in free room, or else in the place of spares."""
         old = move.old
         outcome = yield from self._rearrange(
@@ -257,7 +259,7 @@ class Upkeep:
                 return state
         return None
 
-    def _trade_places(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal | None]:
+    def _trade_places(self, deployment: Deployment, move: ReleaseMove) -> Procedure[State | Refusal | None]:
         """Rebuild the release that serves in the room of the paused one, if that can wait elsewhere."""
         if (paused := move.successor) is None:
             return None
@@ -270,7 +272,7 @@ class Upkeep:
         move = replace(move, successor=traded.target(traded.deployments[deployment.id]))
         return (yield from self._rearrange(deployment, move, _WHY_IT_MOVES, Compiled(move.old.build, {})))
 
-    def _may_insist_again(self, situation: Situation, name: str, move: Move) -> bool:
+    def _may_insist_again(self, situation: Situation, name: str, move: ReleaseMove) -> bool:
         """Say whether room may have come free while it was too soon to search again, and no longer is."""
         earlier, setback = self._insisted.get(name), situation.memory.moves.get(name)
         if earlier is None or setback is None or move.successor or earlier.targets == _targets(situation):
@@ -278,7 +280,7 @@ class Upkeep:
         is_too_soon = situation.now_s < setback.last_s + situation.policy.retry_move_s
         return earlier.failures.allow_another(situation) and not is_too_soon
 
-    def _is_worth_insisting(self, deployment: Deployment, move: Move) -> bool:
+    def _is_worth_insisting(self, deployment: Deployment, move: ReleaseMove) -> bool:
         """Say whether to try `_insist` again.
 
         It is slow, so it is repeated once a switch is back or a deployment is gone, and otherwise rarely.
@@ -294,7 +296,9 @@ class Upkeep:
             return True
         return earlier.targets != _targets(situation) and earlier.failures.allow_another(situation)
 
-    def _insist(self, deployment: Deployment, move: Move, refusal: Refusal) -> Procedure[State | Refusal]:
+    def _insist(
+        self, deployment: Deployment, move: ReleaseMove, refusal: Refusal
+    ) -> Procedure[State | Refusal]:
         """Move other deployments for a release that fits nowhere, or else split it again."""
         old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
         hindrances, targets = self._now().hindrances(), _targets(self._now())
@@ -344,7 +348,7 @@ class Upkeep:
         return self._moves_made[deployment.id] >= situation.policy.most_moves
 
     def _rearrange(
-        self, deployment: Deployment, move: Move, why: str, new: Compiled, *, may_wait: bool = True
+        self, deployment: Deployment, move: ReleaseMove, why: str, new: Compiled, *, may_wait: bool = True
     ) -> Procedure[State | Refusal]:
         def require_wanted(situation: Situation) -> None:
             if is_overtaken(situation, deployment.id, move):
@@ -392,7 +396,7 @@ class Upkeep:
         # The attempt counts as failed until it has succeeded, so that an error is not repeated at once.
         self._splits_again[deployment.id, old.version] = _Failures(earlier.count + 1, situation.now_s)
         successor = None if old.serial == deployment.target else situation.state.target(deployment)
-        move = Move(old, situation.switches_to_avoid(), successor)
+        move = ReleaseMove(old, situation.switches_to_avoid(), successor)
         mending: list[Build] = []
 
         def fit(new: Compiled) -> Procedure[State | Refusal]:
@@ -437,7 +441,7 @@ class Upkeep:
             why = f"Another split takes frames of {new.tenant_mtu_bytes(mtu_bytes)} bytes."
         if why and (old.build.is_outdated or not crowding.undoes_carving(self._now(), old.chain, new)):
             yield from self._stand_back()
-            move = Move(old, self._now().switches_to_avoid())
+            move = ReleaseMove(old, self._now().switches_to_avoid())
             try:
                 outcome = yield from self._rearrange(deployment, move, why, compiled, may_wait=False)
             except ConflictError:
@@ -473,7 +477,7 @@ class Upkeep:
 
     def _spread(self, name: str, old: Release) -> Procedure[None]:
         situation = self._now()
-        move = Move(old, situation.switches_to_avoid() | down_switches(situation), loosely=True)
+        move = ReleaseMove(old, situation.switches_to_avoid() | down_switches(situation), loosely=True)
         if found := (yield from in_worker(situation, partial(spreading.find_safer, name, move))):
             new, why = found
             decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)

@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.place import lacks_a_spare
-from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.plans import plans_of, unsettled_deployments, users_of_releases
@@ -18,7 +18,7 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 
 
-def wanted_moves(situation: Situation) -> dict[str, Move]:
+def wanted_moves(situation: Situation) -> dict[str, ReleaseMove]:
     """Give the move of each deployment that ought to be placed again, even if that has failed before.
 
     Deployments that are dropping packets come first.
@@ -42,7 +42,7 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
     return _cornered_first(situation, moves) if spares.are_rebuilt_afterwards(situation) else moves
 
 
-def _cornered_first(situation: Situation, moves: dict[str, Move]) -> dict[str, Move]:
+def _cornered_first(situation: Situation, moves: dict[str, ReleaseMove]) -> dict[str, ReleaseMove]:
     """Have cornered releases move without their spares, and leave out the spares that wait for a grant."""
     are_put_off, down = spares.are_put_off(situation), situation.observed.down.keys()
     first, others = {}, {}
@@ -88,12 +88,12 @@ def forget_what_is_unstuck(situation: Situation) -> None:
             situation.update_deployment(deployment, stuck=(), stuck_release=None)
 
 
-def stuck_if_it_fails(state: State, deployment: Deployment, move: Move) -> Release:
+def stuck_if_it_fails(state: State, deployment: Deployment, move: ReleaseMove) -> Release:
     """Return the release on which a move's failure is reported. Drains wait for the next one only."""
     return move.successor if move.successor and not state.is_held(deployment) else move.old
 
 
-def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> Iterator[Move]:
+def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> Iterator[ReleaseMove]:
     """Yield its moves, the most urgent first. A target that a pause holds back moves last."""
     state = situation.state
     coming, target = state.next_release(deployment), state.release(deployment.target)
@@ -119,7 +119,7 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
             or in_the_way.of(old)
             or (old.serial == deployment.serving and lacks_a_spare(old.placed))
         ):
-            yield Move(
+            yield ReleaseMove(
                 old,
                 avoid | unusable | down_switches(situation),
                 successor,
@@ -130,12 +130,12 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
         yield ahead
 
 
-def is_called_off(situation: Situation, move: Move) -> bool:
+def is_called_off(situation: Situation, move: ReleaseMove) -> bool:
     """Say whether a maintenance that a move was begun for has ended. The move is begun anew if need be."""
     return not move.drained <= situation.state.requested()
 
 
-def is_overtaken(situation: Situation, name: str, move: Move) -> bool:
+def is_overtaken(situation: Situation, name: str, move: ReleaseMove) -> bool:
     """Say whether an edit has come since a drain's move was begun. The move would only hold the edit back."""
     deployment = situation.state.deployments.get(name)
     if deployment is None or move.successor or deployment.paused or deployment.target == move.old.serial:
@@ -148,7 +148,7 @@ def down_switches(situation: Situation) -> set[str]:
     return situation.observed.down.keys() & situation.fabric.switches.keys()
 
 
-def move_ahead_of_target(situation: Situation, deployment: Deployment) -> Move | None:
+def move_ahead_of_target(situation: Situation, deployment: Deployment) -> ReleaseMove | None:
     """Return the move of the release that serves, if it must leave switches and is waiting for a flip."""
     state = situation.state
     serving, target = state.release(deployment.serving), state.release(deployment.target)
@@ -156,7 +156,7 @@ def move_ahead_of_target(situation: Situation, deployment: Deployment) -> Move |
         return None
     if not intent.must_leave(situation, deployment):
         return None
-    return Move(serving, situation.switches_to_avoid() | down_switches(situation), target)
+    return ReleaseMove(serving, situation.switches_to_avoid() | down_switches(situation), target)
 
 
 def _is_stalled(situation: Situation, deployment: Deployment) -> bool:
@@ -217,7 +217,7 @@ def _is_whole(state: State, deployment: Deployment) -> bool:
     return current is None or not current.routing.stranded
 
 
-def may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
+def may_try_moving(situation: Situation, deployment: str, move: ReleaseMove) -> bool:
     earlier = situation.memory.moves.get(deployment)
     if earlier is None:
         return True
@@ -230,5 +230,5 @@ def may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
     return situation.may_retry(earlier, facts_of_a_move(situation, move), after_s=policy.retry_move_s)
 
 
-def facts_of_a_move(situation: Situation, move: Move) -> Hashable:
+def facts_of_a_move(situation: Situation, move: ReleaseMove) -> Hashable:
     return situation.facts(), move.avoid

@@ -26,7 +26,7 @@ from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.indexed import Derived, IndexedTable, derived_by, differences, inverted
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.state import Event, State
+from tasuki.rollout.model.state import State, TimelineEvent
 from tasuki.rollout.model.totals import add_to_totals, is_kept
 from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.view.giving_up import is_gone
@@ -266,7 +266,7 @@ def _report_unknown_digests(state: State, node: str, tally: Tally, now_s: float)
         if is_kept(state, deployment):
             add_to_totals(state, deployment, count_gaps=1)
             message = f"The counts may lack digests that {node} made after its last report."
-            state.record(Event(now_s, "packets_lost", message, deployment=deployment))
+            state.record(TimelineEvent(now_s, "packets_lost", message, deployment=deployment))
 
 
 def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:

@@ -17,7 +17,7 @@ from tasuki.forwarding.epochs import epoch_and_counter, in_epoch, of_epoch
 from tasuki.forwarding.node import LastCounts
 from tasuki.rollout.counts.last_counts import is_successor_due
 from tasuki.rollout.model.count_records import Arrays, Cells, Checkpoint, Tally, Totals
-from tasuki.rollout.model.state import Event, State
+from tasuki.rollout.model.state import State, TimelineEvent
 from tasuki.rollout.model.totals import add_cells, add_to_totals, owner_of, uncleared
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation
@@ -285,7 +285,7 @@ def _book_lost_copies(state: State, switch: str, tally: Tally, now_s: float) -> 
 
 def _book_loss(state: State, deployment: str, switch: str, message: str, now_s: float) -> None:
     add_to_totals(state, deployment, counter_losses=1)
-    state.record(Event(now_s, "counts_lost", message, deployment=deployment, switches=(switch,)))
+    state.record(TimelineEvent(now_s, "counts_lost", message, deployment=deployment, switches=(switch,)))
 
 
 def is_loaded(state: State, copy: CopyId) -> bool:

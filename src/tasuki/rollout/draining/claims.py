@@ -30,7 +30,7 @@ from tasuki.rollout.model.indexed import keys_where
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, unsettled_deployments
 from tasuki.rollout.model.room import wanted_segments, wanting
-from tasuki.rollout.model.state import Node, State
+from tasuki.rollout.model.state import NodeRecord, State
 from tasuki.rollout.routing import pace, rest
 from tasuki.rollout.routing.flips import lent_releases
 from tasuki.rollout.routing.router import Router, route_job
@@ -43,7 +43,7 @@ from tasuki.rollout.wishes import fairness
 
 @keys_where
 def _unloaded(
-    wanted: Mapping[str, LoadedSegment] | None, node: Node | None, report: NodeReport | None
+    wanted: Mapping[str, LoadedSegment] | None, node: NodeRecord | None, report: NodeReport | None
 ) -> bool:
     """Say whether a switch lacks one of the segments that are wanted on it, as far as is known."""
     is_as_ordered = node and report and report.pipeline == node.pipeline.number

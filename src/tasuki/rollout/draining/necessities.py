@@ -8,7 +8,7 @@ from tasuki.fabric import Reason
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 
@@ -59,7 +59,7 @@ def needs_by_switch(
 
 
 @inverted
-def _serving_by_host_or_rack(plan: Plan) -> Mapping[str, Release]:
+def _serving_by_host_or_rack(plan: ReleasePlan) -> Mapping[str, Release]:
     if (serving := plan.serving) is None or plan.deployment.lacks_routes:
         return {}
     return dict.fromkeys(

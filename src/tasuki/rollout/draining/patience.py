@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from tasuki.fabric import Reason
 from tasuki.rollout.draining.necessities import outlasts_the_drains
 from tasuki.rollout.model.indexed import inverted
-from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.routing import spares
@@ -70,7 +70,7 @@ def _can_move_afterwards(situation: Situation, name: str, switch: str) -> bool:
 
 
 @inverted
-def _movers_by_switch(plan: Plan) -> Mapping[str, bool]:
+def _movers_by_switch(plan: ReleasePlan) -> Mapping[str, bool]:
     """Name the switches that stay in service until the copies that replace theirs have taken over."""
     releases = () if plan.deployment.is_stuck_on(plan.coming) else filter(None, (plan.serving, plan.coming))
     return {switch: True for release in releases for switch in release.switches}

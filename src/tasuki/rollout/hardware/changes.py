@@ -28,7 +28,15 @@ from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
+from tasuki.rollout.model.records import (
+    RETIREMENT,
+    ChangeStep,
+    FabricChangeRecord,
+    HomeRecord,
+    Topology,
+    pack,
+    unpack,
+)
 from tasuki.rollout.model.state import Maintenance, State, link_ends
 from tasuki.rollout.routing import generations
 from tasuki.rollout.view import giving_up
@@ -98,7 +106,7 @@ def begin(
     given: Situation,
     wanted: Fabric,
     author: str,
-    homes: Mapping[str, Home],
+    homes: Mapping[str, HomeRecord],
     wait_of: Callable[[Situation], Wait | None],
 ) -> State | Refusal:
     """Make a fabric the wanted one. To ask for the present one during a change is to go back to it.
@@ -134,7 +142,7 @@ def begin(
     if reasons:
         return Refusal(tuple(dict.fromkeys(reasons)))
 
-    change = FabricChange(pack(wanted), Step.STARTING, author, summary(topology.wanted, wanted))
+    change = FabricChangeRecord(pack(wanted), ChangeStep.STARTING, author, summary(topology.wanted, wanted))
     if topology.change is None:
         last_device_id = max(topology.last_device_id, *(home.device_id for home in homes.values()))
         update(situation, change=change, last_device_id=last_device_id)
@@ -185,7 +193,7 @@ def _house_nodes(situation: Situation, housed: Mapping[str, str]) -> None:
     for name, machine in share_out(topology.wanted, placed, sorted(machines)).items():
         if name not in housed:
             device_id += 1
-            homes[name] = Home(machine, device_id)
+            homes[name] = HomeRecord(machine, device_id)
     update(situation, homes=homes, last_device_id=device_id)
 
 
@@ -203,13 +211,15 @@ def _house_again_if_off(situation: Situation, topology: Topology) -> None:
         _house_nodes(situation, present | staying)
 
 
-def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange, back: FabricChange) -> None:
+def _turn_back(
+    situation: Situation, topology: Topology, under_way: FabricChangeRecord, back: FabricChangeRecord
+) -> None:
     """Drop a change that the planner has not seen. Any other is undone by a change the other way."""
     if topology.is_under_way:
         reached = topology.wanted
         if not under_way.has_remodelled:
             reached = with_old_models(unpack(topology.present), reached)
-        back = replace(back, step=Step.MOVING, has_remodelled=under_way.has_remodelled)
+        back = replace(back, step=ChangeStep.MOVING, has_remodelled=under_way.has_remodelled)
         update(situation, revise=True, present=pack(reached), change=back)
         _drain_retired_switches(situation)
     else:
@@ -257,10 +267,10 @@ def advance(situation: Situation) -> None:
         _house_again_if_off(situation, topology)
     if waiting_for(situation):
         return
-    if topology.change.step is Step.STARTING:
+    if topology.change.step is ChangeStep.STARTING:
         start_moving(situation, topology.change)
-    elif topology.change.step is Step.MOVING and topology.difference.remodelled:
-        update(situation, change=replace(topology.change, step=Step.RESTARTING, has_remodelled=True))
+    elif topology.change.step is ChangeStep.MOVING and topology.difference.remodelled:
+        update(situation, change=replace(topology.change, step=ChangeStep.RESTARTING, has_remodelled=True))
     else:
         _finish(situation, topology, topology.change)
 
@@ -289,14 +299,14 @@ def foreseen(given: Situation) -> Situation:
     """Return a draft on the fabric that the planner will get. Nothing in it has moved yet."""
     topology = replace(topology_of(given), drained_links=links_asked_for(given.state))
     if topology.change:
-        topology = replace(topology, change=replace(topology.change, step=Step.MOVING))
+        topology = replace(topology, change=replace(topology.change, step=ChangeStep.MOVING))
     draft = replace(given.draft(), network=Network(topology.planned(given.fabric.machines)))
     forget_lost_detours(draft.state, draft.fabric)
     return replace(draft, memory=Memory(faults=given.memory.faults))
 
 
-def start_moving(situation: Situation, change: FabricChange) -> None:
-    update(situation, revise=True, change=replace(change, step=Step.MOVING))
+def start_moving(situation: Situation, change: FabricChangeRecord) -> None:
+    update(situation, revise=True, change=replace(change, step=ChangeStep.MOVING))
     _drain_retired_switches(situation)
 
 
@@ -316,12 +326,12 @@ def waiting_for(situation: Situation) -> Wait | None:
     topology = situation.state.topology
     if topology is None or topology.change is None:
         return None
-    if topology.change.step is Step.STARTING:
+    if topology.change.step is ChangeStep.STARTING:
         return _waiting_for_added_nodes(situation.state, topology)
     wait = waiting_for_traffic(situation) or _waiting_for_retired_nodes(situation, topology.difference)
     if wait:
         return wait
-    if topology.change.step is Step.RESTARTING:
+    if topology.change.step is ChangeStep.RESTARTING:
         return _waiting_for_restarts(situation, topology)
     crowded = crowded_switches(situation, sorted(shrinking_switches(topology)))
     return Wait(f"the rollouts on {in_words(crowded)} to finish") if crowded else None
@@ -434,7 +444,7 @@ def _few(names: list[str]) -> str:
     return ", ".join(names) if len(names) <= 3 else f"{len(names)} deployments"
 
 
-def _finish(situation: Situation, topology: Topology, change: FabricChange) -> None:
+def _finish(situation: Situation, topology: Topology, change: FabricChangeRecord) -> None:
     """Make the wanted fabric the present one, and forget all that was said of the parts that it lacks."""
     state, wanted = situation.state, topology.wanted
     retired, links = set(topology.difference.retired_nodes), links_of(wanted)

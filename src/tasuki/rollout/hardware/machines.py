@@ -13,19 +13,19 @@ from dataclasses import dataclass, field, replace
 from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.hardware import departures, outages, restarts
 from tasuki.rollout.hardware.departures import Departure
-from tasuki.rollout.model.records import Home, Machine
+from tasuki.rollout.model.records import HomeRecord, MachineRecord
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.tenancy import OPERATOR
-from tasuki.software import Software
+from tasuki.software import SoftwareVersion
 
 
 @dataclass(frozen=True, slots=True)
-class Report:
+class SupervisorReport:
     """`addresses` are those of the added nodes that the machine has started, by their device ids."""
 
-    software: Software
+    software: SoftwareVersion
     edition: int = 0
     outdated: Mapping[str, str] = field(default_factory=dict)
     is_upgrading: bool = False
@@ -36,14 +36,14 @@ class Report:
     """The machines that the leader's own cluster file has removed."""
 
 
-def is_news(state: State, name: str, report: Report) -> bool:
+def is_news(state: State, name: str, report: SupervisorReport) -> bool:
     known = state.machines.get(name)
     if outages.is_said_off(state, name) or not state.machines.keys().isdisjoint(report.removed):
         return True
     return known is None or _as_reported(known, report) != known or _homes(state, report) != _homes(state)
 
 
-def _as_reported(known: Machine, report: Report) -> Machine:
+def _as_reported(known: MachineRecord, report: SupervisorReport) -> MachineRecord:
     """An upgrade lasts until the machine's turn has ended, which is later than its last restart."""
     return replace(
         known,
@@ -56,7 +56,7 @@ def _as_reported(known: Machine, report: Report) -> Machine:
     )
 
 
-def _homes(state: State, report: Report | None = None) -> dict[str, Home]:
+def _homes(state: State, report: SupervisorReport | None = None) -> dict[str, HomeRecord]:
     """Return the added nodes' homes, with any addresses that a report is the first to give."""
     homes = dict(state.topology.homes) if state.topology else {}
     for node, home in homes.items():
@@ -65,11 +65,11 @@ def _homes(state: State, report: Report | None = None) -> dict[str, Home]:
     return homes
 
 
-def hear(given: Situation, name: str, report: Report) -> State:
+def hear(given: Situation, name: str, report: SupervisorReport) -> State:
     """Store a supervisor's report."""
     situation = given.draft()
     state = situation.state
-    known = state.machines.get(name, Machine(report.software))
+    known = state.machines.get(name, MachineRecord(report.software))
     state.machines[name] = replace(_as_reported(known, report), changed_s=situation.now_s)
     if report.is_upgrading and not known.is_upgrading:
         versions = f"from Tasuki {known.software.version} to {report.software.version}"
@@ -166,17 +166,17 @@ def _give_turn(situation: Situation) -> None:
             return
 
 
-def _due_switches(situation: Situation, machine: Machine) -> list[str]:
+def _due_switches(situation: Situation, machine: MachineRecord) -> list[str]:
     if not restarts.may_restart(situation.state, machine):
         return []
     return [name for name in machine.outdated if name in situation.fabric.switches]
 
 
-def _outdated_control(situation: Situation, machine: Machine) -> dict[str, str]:
+def _outdated_control(situation: Situation, machine: MachineRecord) -> dict[str, str]:
     return {name: boot for name, boot in machine.outdated.items() if name not in situation.fabric.neighbours}
 
 
-def _has_settled(situation: Situation, machine: Machine) -> bool:
+def _has_settled(situation: Situation, machine: MachineRecord) -> bool:
     """Say whether what was restarted carries traffic again, or has had its time to."""
     if situation.now_s > machine.changed_s + situation.policy.settle_after_restarts_s:
         return True

@@ -18,7 +18,7 @@ from tasuki.fabric import Reason
 from tasuki.rollout.hardware import changes, departures, outages
 from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import MOVE, Home, NodeMove, Topology
+from tasuki.rollout.model.records import MOVE, HomeRecord, NodeMove, Topology
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.routing import standbys
 from tasuki.rollout.view import giving_up
@@ -128,7 +128,7 @@ def _may_run_unheard(situation: Situation, node: str) -> tuple[Reason, ...]:
 def _begin_wave(situation: Situation, topology: Topology, move: NodeMove, nodes: list[str]) -> None:
     homes = dict(topology.homes)
     for device_id, node in enumerate(nodes, topology.last_device_id + 1):
-        homes[node] = Home(move.targets[node], device_id)
+        homes[node] = HomeRecord(move.targets[node], device_id)
     move = replace(move, wave={node: topology.homes.get(node) for node in nodes})
     changes.update(situation, homes=homes, last_device_id=topology.last_device_id + len(nodes), move=move)
 

@@ -16,7 +16,7 @@ from dataclasses import replace
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
-from tasuki.rollout.model.records import RESTART, Machine, Step
+from tasuki.rollout.model.records import RESTART, ChangeStep, MachineRecord
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.routing.riding_out import needs_fresh_routes
 from tasuki.rollout.view.giving_up import is_given_up
@@ -24,13 +24,13 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 
 
-def may_restart(state: State, machine: Machine) -> bool:
+def may_restart(state: State, machine: MachineRecord) -> bool:
     """Say whether a machine's nodes may restart.
 
     A switch's model changes only once all that it holds fits the new model.
     """
     change = state.topology.change if state.topology else None
-    return machine.is_upgrading or change is None or change.step is Step.RESTARTING
+    return machine.is_upgrading or change is None or change.step is ChangeStep.RESTARTING
 
 
 def due(situation: Situation) -> list[str]:
@@ -79,7 +79,7 @@ def follow_hard_cases(situation: Situation) -> None:
         return
     before = replace(state, maintenance=dict(state.maintenance))
     change = state.topology.change if state.topology else None
-    gives_way = change is not None and change.step is not Step.RESTARTING
+    gives_way = change is not None and change.step is not ChangeStep.RESTARTING
     if request is None:
         free = [] if gives_way else [name for name in switches if name not in state.requested()]
         if free and not situation.reprogramming() and all(state.node(name).blocked for name in free):
@@ -97,7 +97,7 @@ def _is_over(situation: Situation, request: Maintenance, due_switches: list[str]
     return not any(name in due_switches or situation.state.node(name).is_restarting for name in awaited)
 
 
-def restart_racks(situation: Situation, machine: Machine) -> None:
+def restart_racks(situation: Situation, machine: MachineRecord) -> None:
     """End the boots of a few of a machine's racks that are in use, and of all that are not.
 
     What a rack's hosts send waits until it has new routes, and those take longer the more there are to lay.
@@ -137,7 +137,7 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
             room -= bool(users[name])
 
 
-def _is_patient(situation: Situation, machine: Machine) -> bool:
+def _is_patient(situation: Situation, machine: MachineRecord) -> bool:
     return situation.now_s < machine.changed_s + situation.policy.settle_after_restarts_s
 
 

@@ -21,7 +21,7 @@ from tasuki.place import (
     pairs_without_an_endpoint,
     single_failures,
 )
-from tasuki.rollout.model.guards import Guard
+from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.run_states import RunState
 from tasuki.shards import Sharding
 from tasuki.split.result import COMPILER_VERSION
@@ -93,7 +93,7 @@ class Version:
     """Whether every write to it has left its notes: see `entries/written_arguments.py`."""
     ranked_by: tuple[str, ...] = ()
     """If it was passed over, the blobs that have the order of its rows, the earliest first."""
-    guard: Guard | None = None
+    guard: GuardRecord | None = None
     is_cosmetic: bool = False
     """Whether its document differs from the last one's only in what no switch gets, such as a comment."""
 

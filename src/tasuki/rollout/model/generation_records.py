@@ -19,7 +19,7 @@ class Stage(enum.Enum):
 
 
 @dataclass(frozen=True, slots=True)
-class Wait:
+class BufferingGroup:
     """A next-hop group with no hops that buffers its packets, and what is to happen to them next."""
 
     node: str
@@ -87,8 +87,8 @@ class Generation:
     doubtful: frozenset[str] = frozenset()
     written_off: frozenset[str] = frozenset()
     unseen: int = 0
-    waits: tuple[Wait, ...] = ()
-    silent_waits: tuple[Wait, ...] = ()
+    waits: tuple[BufferingGroup, ...] = ()
+    silent_waits: tuple[BufferingGroup, ...] = ()
     invited: frozenset[str] = frozenset()
     gone_endpoints: frozenset[str] = frozenset()
     """The `invited` endpoints that were known to run no more when it was laid."""

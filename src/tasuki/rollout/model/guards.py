@@ -12,7 +12,7 @@ GuardState = Literal["watching", "passed", "undoing", "undone", "not_undone", "o
 
 
 @dataclass(frozen=True, slots=True)
-class GuardTally:
+class WatchedCounts:
     """What one version did while it was watched."""
 
     watched_s: float = 0.0
@@ -31,7 +31,7 @@ class GuardTally:
 
 
 @dataclass(frozen=True, slots=True)
-class Guard:
+class GuardRecord:
     """`most_rise` is in percentage points of all packets, and `most_fall` in percent of the delivered rate.
 
     It is stored with its version, so a new leader carries on. A watch that was under way begins again.
@@ -40,8 +40,8 @@ class Guard:
     most_rise: float
     most_fall: float
     watch_s: float
-    before: GuardTally = GuardTally()
-    after: GuardTally = GuardTally()
+    before: WatchedCounts = WatchedCounts()
+    after: WatchedCounts = WatchedCounts()
     state: GuardState = "watching"
     outcome: str = ""
     undone_by_version: int | None = None

@@ -40,12 +40,12 @@ def difference(these: frozenset[str], but_not: frozenset[str]) -> frozenset[str]
     return frozenset(name for name in these if name not in but_not)
 
 
-class Stamp:
+class TableToken:
     """Stands for the contents of a table, as a key of caches."""
 
 
 @cached_while_alive
-def known_while(_first: Stamp, _second: Stamp) -> dict[object, Any]:
+def known_while(_first: TableToken, _second: TableToken) -> dict[object, Any]:
     """Give a place for what follows from the contents that two stamps stand for."""
     return {}
 
@@ -64,13 +64,13 @@ class IndexedTable(dict[Key, Record]):
     is_sealed = False
 
     @cached_property
-    def stamp(self) -> Stamp:
+    def stamp(self) -> TableToken:
         """A token that a table and its copies share, until one of them changes."""
-        return Stamp()
+        return TableToken()
 
     @cached_property
     def last_write(self) -> _Write:
-        return 0, Stamp(), None
+        return 0, TableToken(), None
 
     def __setitem__(self, key: Key, record: Record) -> None:
         self._note_write(key)

@@ -21,7 +21,7 @@ from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 
 
-class Plan(NamedTuple):
+class ReleasePlan(NamedTuple):
     """`coming` is as `State.next_release`, and `releases` as `State.releases_of`."""
 
     deployment: Deployment
@@ -50,21 +50,21 @@ class Plan(NamedTuple):
 
 
 @inverted
-def users_of_releases(plan: Plan) -> Mapping[int, bool]:
+def users_of_releases(plan: ReleasePlan) -> Mapping[int, bool]:
     """A generation's release is in use too, though its deployment may have moved on."""
     serials = (*(each.serial for each in plan.releases), *(each.release for each in plan.generations))
     return dict.fromkeys(filter(None, serials), True)
 
 
 @mapped
-def _unsettled(plan: Plan) -> Plan | None:
+def _unsettled(plan: ReleasePlan) -> ReleasePlan | None:
     return None if plan.is_settled else plan
 
 
-_last = State(), IndexedTable[str, Plan]()
+_last = State(), IndexedTable[str, ReleasePlan]()
 
 
-def plans_of(state: State) -> IndexedTable[str, Plan]:
+def plans_of(state: State) -> IndexedTable[str, ReleasePlan]:
     """Return them by the ids of their deployments."""
     global _last
     old, plans = _last
@@ -86,13 +86,13 @@ def plans_of(state: State) -> IndexedTable[str, Plan]:
     return plans
 
 
-def unsettled(state: State) -> Sequence[Plan]:
+def unsettled(state: State) -> Sequence[ReleasePlan]:
     """List the plans that are not `is_settled`, by the ids of their deployments."""
     return _in_order(_unsettled(plans_of(state)))
 
 
 @cached_while_alive
-def _in_order(plans: IndexedTable[str, Plan]) -> Sequence[Plan]:
+def _in_order(plans: IndexedTable[str, ReleasePlan]) -> Sequence[ReleasePlan]:
     return [plans[name] for name in sorted(plans)]
 
 
@@ -101,17 +101,17 @@ def unsettled_deployments(state: State) -> Sequence[Deployment]:
 
 
 @cached_while_alive
-def _deployments_in_order(plans: IndexedTable[str, Plan]) -> Sequence[Deployment]:
+def _deployments_in_order(plans: IndexedTable[str, ReleasePlan]) -> Sequence[Deployment]:
     return [plan.deployment for plan in _in_order(plans)]
 
 
-def awaiting_flips(state: State) -> Mapping[str, Plan]:
+def awaiting_flips(state: State) -> Mapping[str, ReleasePlan]:
     """Return the plans of the deployments for which `State.awaits_flip` holds."""
     return _awaiting_flips(plans_of(state))
 
 
 @mapped
-def _awaiting_flips(plan: Plan) -> Plan | None:
+def _awaiting_flips(plan: ReleasePlan) -> ReleasePlan | None:
     is_behind = plan.coming and (plan.serving is None or plan.serving.version != plan.coming.version)
     return plan if is_behind else None
 
@@ -129,8 +129,8 @@ def _stamps(state: State) -> tuple[object, ...]:
     return state.deployments.stamp, state.releases.stamp, state.generations.stamp
 
 
-def _plan_of(state: State, deployment: Deployment) -> Plan:
-    return Plan(
+def _plan_of(state: State, deployment: Deployment) -> ReleasePlan:
+    return ReleasePlan(
         deployment,
         serving=state.release(deployment.serving),
         coming=state.next_release(deployment),

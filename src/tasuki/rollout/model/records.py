@@ -9,7 +9,7 @@ from typing import Literal
 
 from tasuki.fabric import Fabric, dump_fabric, load_fabric
 from tasuki.fabric.changes import Difference, Ends, as_installed, as_planned, difference
-from tasuki.software import Software
+from tasuki.software import SoftwareVersion
 
 TokenRole = Literal["write", "read", "metrics"]
 
@@ -21,7 +21,7 @@ MOVE = "machines move"
 """The name of the maintenance for the switches that are to run on another machine."""
 
 
-class Step(enum.Enum):
+class ChangeStep(enum.Enum):
     """How far a change of the fabric has come. `changes.py` says what ends each step."""
 
     STARTING = "starting"
@@ -38,21 +38,21 @@ class DatedWait:
 
 
 @dataclass(frozen=True, slots=True)
-class FabricChange:
+class FabricChangeRecord:
     """A change of the fabric.
 
     It `has_remodelled` once any switch may have restarted with another model, even if it is undone.
     """
 
     wanted: bytes
-    step: Step
+    step: ChangeStep
     author: str
     summary: str
     has_remodelled: bool = False
 
 
 @dataclass(frozen=True, slots=True)
-class Home:
+class HomeRecord:
     """Where a node runs that was added or moved. Its machine chooses its `addresses`, and reports them."""
 
     machine: str
@@ -67,7 +67,7 @@ class NodeMove:
     targets: Mapping[str, str]
     allow_drops: bool
     author: str
-    wave: Mapping[str, Home | None] = field(default_factory=dict)
+    wave: Mapping[str, HomeRecord | None] = field(default_factory=dict)
     """The nodes that have just been given new homes, each with any that it had before."""
     handed_over: frozenset[str] = frozenset()
     """The nodes from which the store has taken a queue during this move."""
@@ -86,9 +86,9 @@ class Topology:
     present: bytes
     revision: int = 0
     edition: int = 0
-    change: FabricChange | None = None
+    change: FabricChangeRecord | None = None
     drained_links: frozenset[Ends] = frozenset()
-    homes: Mapping[str, Home] = field(default_factory=dict)
+    homes: Mapping[str, HomeRecord] = field(default_factory=dict)
     last_device_id: int = 0
     ended_s: float = 0.0
     move: NodeMove | None = None
@@ -108,7 +108,7 @@ class Topology:
     @property
     def is_under_way(self) -> bool:
         """Whether the planner has both fabrics in hand."""
-        return self.change is not None and self.change.step is not Step.STARTING
+        return self.change is not None and self.change.step is not ChangeStep.STARTING
 
     def planned(self, machines: Mapping[str, str]) -> Fabric:
         """Return the fabric on which deployments are placed and routed.
@@ -127,12 +127,12 @@ class Topology:
         """Return the fabric whose nodes the machines are to run."""
         if self.change is None:
             return unpack(self.present)
-        is_remodelled = self.change.step is Step.RESTARTING
+        is_remodelled = self.change.step is ChangeStep.RESTARTING
         return as_installed(unpack(self.present), self.wanted, is_remodelled=is_remodelled)
 
 
 @dataclass(frozen=True, slots=True)
-class Machine:
+class MachineRecord:
     """A supervisor's last report. `edition` is that of the topology which it runs.
 
     `outdated` has the boot of each process that runs an earlier Tasuki, or an earlier model of switch. If a
@@ -140,7 +140,7 @@ class Machine:
     them.
     """
 
-    software: Software
+    software: SoftwareVersion
     edition: int = 0
     outdated: Mapping[str, str] = field(default_factory=dict)
     is_upgrading: bool = False

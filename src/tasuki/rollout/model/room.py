@@ -13,8 +13,8 @@ from tasuki.place import GENERATIONS, Occupancy, Placement, Routing
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Ride, Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, keys_where, mapped
-from tasuki.rollout.model.plans import Plan, plans_of, unsettled
-from tasuki.rollout.model.state import Node, State
+from tasuki.rollout.model.plans import ReleasePlan, plans_of, unsettled
+from tasuki.rollout.model.state import NodeRecord, State
 from tasuki.rollout.model.sums import Amount
 
 Key = TypeVar("Key")
@@ -45,7 +45,7 @@ def _wanted_on_each_switch(serving: Release | None, coming: Release | None) -> W
 
 
 @inverted
-def _wanted_by_switch(plan: Plan) -> Wanted:
+def _wanted_by_switch(plan: ReleasePlan) -> Wanted:
     return _wanted_on_each_switch(plan.serving, plan.coming)
 
 
@@ -97,7 +97,7 @@ def wanted_when_empty(state: State) -> Wanted:
 
 
 @mapped
-def _paused_releases(plan: Plan) -> Release | None:
+def _paused_releases(plan: ReleasePlan) -> Release | None:
     is_paused = plan.is_held and plan.deployment.interim in (None, plan.deployment.serving)
     return plan.releases[-1] if is_paused else None
 
@@ -114,7 +114,7 @@ def stale_switches(state: State, *, among: Set[str] | None = None) -> frozenset[
 
 
 @keys_where
-def _stale(node: Node | None, releases: Mapping[int, Release] | None) -> bool:
+def _stale(node: NodeRecord | None, releases: Mapping[int, Release] | None) -> bool:
     return bool(node and node.pipeline.segments and not releases)
 
 
@@ -144,7 +144,7 @@ def charges_of(state: State, lenders: Collection[int] = ()) -> IndexedTable[str,
     return charges
 
 
-def _charge_of(plan: Plan, lenders: Collection[int] = ()) -> Occupancy:
+def _charge_of(plan: ReleasePlan, lenders: Collection[int] = ()) -> Occupancy:
     releases = (release for release in plan.releases if release.serial not in lenders)
     return charge_for(*releases, *(each for each in plan.generations if each.stage is not Stage.CLOSED))
 

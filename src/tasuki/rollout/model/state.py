@@ -22,7 +22,7 @@ from tasuki.rollout.model.deployment_records import (
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import Machine, NamedToken, NodeMove, OperatorToken, Topology
+from tasuki.rollout.model.records import MachineRecord, NamedToken, NodeMove, OperatorToken, Topology
 from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.rollout.model.retention import name_prefix, owner_of_author, to_forget
 
@@ -35,7 +35,7 @@ ROUTINE_EVENTS = frozenset({"draining", "drained", "reprogramming", "reprogramme
 
 
 @dataclass(frozen=True)
-class Node:
+class NodeRecord:
     """A switch or an endpoint, in one boot. `pipeline` is the last one that it was ordered to load.
 
     `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
@@ -114,7 +114,7 @@ class PlannedStop:
 
 
 @dataclass(frozen=True, slots=True)
-class Event:
+class TimelineEvent:
     """A line of the timeline. With an `author` it is also a line of the audit trail."""
 
     at_s: float
@@ -177,22 +177,22 @@ class VniOwners:
 
 
 @mapped
-def _unusual_nodes(node: Node) -> Node | None:
+def _unusual_nodes(node: NodeRecord) -> NodeRecord | None:
     return None if node.is_usual else node
 
 
 @mapped
-def _nodes_with_segments(node: Node) -> bool | None:
+def _nodes_with_segments(node: NodeRecord) -> bool | None:
     return bool(node.pipeline.segments) or None
 
 
-class Nodes(IndexedTable[str, Node]):
+class Nodes(IndexedTable[str, NodeRecord]):
     @cached_property
-    def _unusual(self) -> Mapping[str, Node]:
+    def _unusual(self) -> Mapping[str, NodeRecord]:
         return dict(sorted(_unusual_nodes(self).items()))
 
     @cached_property
-    def out_of_service(self) -> Mapping[str, Node]:
+    def out_of_service(self) -> Mapping[str, NodeRecord]:
         unusual = self._unusual.items()
         return {name: node for name, node in unusual if node.admin_state is not AdminState.IN_SERVICE}
 
@@ -201,11 +201,11 @@ class Nodes(IndexedTable[str, Node]):
         return _nodes_with_segments(self).keys()
 
     @cached_property
-    def blocked(self) -> Mapping[str, Node]:
+    def blocked(self) -> Mapping[str, NodeRecord]:
         return {name: node for name, node in self._unusual.items() if node.blocked}
 
     @cached_property
-    def hindered(self) -> Mapping[str, Node]:
+    def hindered(self) -> Mapping[str, NodeRecord]:
         return {name: node for name, node in self._unusual.items() if node.hindered}
 
     @cached_property
@@ -213,11 +213,11 @@ class Nodes(IndexedTable[str, Node]):
         return frozenset(name for name, node in self._unusual.items() if node.probes)
 
     @cached_property
-    def restarting(self) -> Mapping[str, Node]:
+    def restarting(self) -> Mapping[str, NodeRecord]:
         return {name: node for name, node in self._unusual.items() if node.is_restarting}
 
     @cached_property
-    def recalled(self) -> Mapping[str, Node]:
+    def recalled(self) -> Mapping[str, NodeRecord]:
         return {name: node for name, node in self._unusual.items() if node.recalled}
 
 
@@ -239,7 +239,7 @@ class Versions(IndexedTable[str, Version]):
 
 
 @mapped
-def _write_events(event: Event) -> Event | None:
+def _write_events(event: TimelineEvent) -> TimelineEvent | None:
     return event if event.kind == WRITE_EVENT else None
 
 
@@ -279,14 +279,14 @@ class State:
     tallies: Tallies = field(default_factory=Tallies)
     checkpoints: IndexedTable[str, Checkpoint] = field(default_factory=IndexedTable)
     totals: IndexedTable[str, Totals] = field(default_factory=IndexedTable)
-    events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
+    events: IndexedTable[int, TimelineEvent] = field(default_factory=IndexedTable)
     saved_cells: dict[str, Snapshot] = field(default_factory=dict)
     strings: dict[str, Mapping[str, Mapping[bytes, int]]] = field(default_factory=dict)
     string_types: dict[str, Mapping[str, str]] = field(default_factory=dict)
     steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
     resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)
-    machines: dict[str, Machine] = field(default_factory=dict)
+    machines: dict[str, MachineRecord] = field(default_factory=dict)
     stops: dict[str, PlannedStop] = field(default_factory=dict)
     stored_queues: dict[str, StoredQueue] = field(default_factory=dict)
     stored_messages: dict[str, bytes] = field(default_factory=dict)
@@ -336,7 +336,7 @@ class State:
         self.serial += 1
         return self.serial
 
-    def record(self, event: Event) -> None:
+    def record(self, event: TimelineEvent) -> None:
         self.events[self.next_serial()] = event
         of_writes, is_of_a_write = _write_events(self.events), event.kind == WRITE_EVENT
         if (
@@ -349,7 +349,7 @@ class State:
             for serial in to_forget(alike, routine=routine):
                 del self.events[serial]
 
-    def node(self, name: str) -> Node:
+    def node(self, name: str) -> NodeRecord:
         return self.nodes.get(name, _NEVER_SEEN)
 
     def named(self, name: str) -> Deployment | None:
@@ -478,7 +478,7 @@ OUTLINED_TABLES = (
     "topologies",
     "stops",
 )
-_NEVER_SEEN = Node()
+_NEVER_SEEN = NodeRecord()
 
 
 @cached_while_alive

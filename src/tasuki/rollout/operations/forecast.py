@@ -12,7 +12,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, lacks_room
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.making_room import RoomPlan
-from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.background import displacing
 from tasuki.rollout.background.wanted_moves import wanted_moves
@@ -228,7 +228,7 @@ def suppose_vacated(
 
 
 def _suppose_moves(
-    draft: Situation, moves: dict[str, Move], moved: set[str], stuck: Reasons
+    draft: Situation, moves: dict[str, ReleaseMove], moved: set[str], stuck: Reasons
 ) -> Procedure[None]:
     made = set[str]()
     for key, move in moves.items():
@@ -244,7 +244,9 @@ def _suppose_moves(
     moved |= made
 
 
-def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Procedure[list[str] | Refusal]:
+def _suppose_move(
+    draft: Situation, deployment: Deployment, move: ReleaseMove
+) -> Procedure[list[str] | Refusal]:
     """Try what `Upkeep` would, and edit the draft as if that had ended. Name the deployments that moved."""
     admission, old = Admission(lambda: draft, 1), move.old
 

@@ -12,12 +12,12 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT, Machine
-from tasuki.rollout.model.state import TABLES, Maintenance, Node, Nodes, State
+from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT, MachineRecord
+from tasuki.rollout.model.state import TABLES, Maintenance, NodeRecord, Nodes, State
 from tasuki.rollout.view.giving_up import is_about_a_machine, is_going
 
 
-class Source(enum.Enum):
+class RestoreSource(enum.Enum):
     BACKUP = "what tenants and the operator asked for, and what was planned for that"
     REPLACED = "what is true of the hardware"
     NEITHER = "what ends with the routes, or what the nodes report afresh"
@@ -27,38 +27,38 @@ class Source(enum.Enum):
 
 
 SOURCES = {
-    "deployments": Source.BACKUP,
-    "versions": Source.BACKUP,
-    "receipts": Source.BACKUP,
-    "trash": Source.BACKUP,
-    "carried_out": Source.BACKUP,
-    "turned_down": Source.BACKUP,
-    "releases": Source.BACKUP,
-    "tenants": Source.BACKUP,
-    "events": Source.BACKUP,
-    "strings": Source.BACKUP,
-    "string_types": Source.BACKUP,
-    "steps": Source.BACKUP,
-    "resting": Source.BACKUP,
-    "clock_origins": Source.BACKUP,
-    "topologies": Source.REPLACED,
-    "operator_tokens": Source.LATER,
-    "tenant_tokens": Source.LATER,
-    "named_tokens": Source.LATER,
-    "deleted_versions": Source.LATER,
-    "hold_downs": Source.NEITHER,
-    "stops": Source.NEITHER,
-    "machines": Source.BY_RECORD,
-    "maintenance": Source.BY_RECORD,
-    "nodes": Source.BY_RECORD,
-    "generations": Source.CONTINUED,
-    "vni_owners": Source.CONTINUED,
-    "tallies": Source.CONTINUED,
-    "checkpoints": Source.CONTINUED,
-    "totals": Source.CONTINUED,
-    "saved_cells": Source.CONTINUED,
-    "stored_queues": Source.CONTINUED,
-    "stored_messages": Source.CONTINUED,
+    "deployments": RestoreSource.BACKUP,
+    "versions": RestoreSource.BACKUP,
+    "receipts": RestoreSource.BACKUP,
+    "trash": RestoreSource.BACKUP,
+    "carried_out": RestoreSource.BACKUP,
+    "turned_down": RestoreSource.BACKUP,
+    "releases": RestoreSource.BACKUP,
+    "tenants": RestoreSource.BACKUP,
+    "events": RestoreSource.BACKUP,
+    "strings": RestoreSource.BACKUP,
+    "string_types": RestoreSource.BACKUP,
+    "steps": RestoreSource.BACKUP,
+    "resting": RestoreSource.BACKUP,
+    "clock_origins": RestoreSource.BACKUP,
+    "topologies": RestoreSource.REPLACED,
+    "operator_tokens": RestoreSource.LATER,
+    "tenant_tokens": RestoreSource.LATER,
+    "named_tokens": RestoreSource.LATER,
+    "deleted_versions": RestoreSource.LATER,
+    "hold_downs": RestoreSource.NEITHER,
+    "stops": RestoreSource.NEITHER,
+    "machines": RestoreSource.BY_RECORD,
+    "maintenance": RestoreSource.BY_RECORD,
+    "nodes": RestoreSource.BY_RECORD,
+    "generations": RestoreSource.CONTINUED,
+    "vni_owners": RestoreSource.CONTINUED,
+    "tallies": RestoreSource.CONTINUED,
+    "checkpoints": RestoreSource.CONTINUED,
+    "totals": RestoreSource.CONTINUED,
+    "saved_cells": RestoreSource.CONTINUED,
+    "stored_queues": RestoreSource.CONTINUED,
+    "stored_messages": RestoreSource.CONTINUED,
 }
 
 
@@ -70,7 +70,7 @@ def with_hardware(
     The orders of `replaced` always hold. It is also `running` unless it is an old copy of the store, and
     `latest` only if it can tell what has happened since the backup.
     """
-    givers = {Source.REPLACED: replaced, Source.NEITHER: State()}
+    givers = {RestoreSource.REPLACED: replaced, RestoreSource.NEITHER: State()}
     tables = {name: getattr(givers.get(SOURCES[name], saved), name).copy() for name in TABLES}
     state = State(saved.serial, **tables)
     for cluster, token in replaced.operator_tokens.items():
@@ -82,12 +82,16 @@ def with_hardware(
     for switch in state.requested():
         # The operator may have unplugged the switch. But one that has served since must be drained again.
         if _is_drained(running, switch):
-            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=running.node(switch).recalled)
+            state.nodes[switch] = NodeRecord(
+                admin_state=AdminState.DRAINED, recalled=running.node(switch).recalled
+            )
         elif _is_drained(saved, switch) and latest is None:
-            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
+            state.nodes[switch] = NodeRecord(
+                admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled
+            )
     for name, node in replaced.nodes.items():
         if is_going(replaced, name):
-            state.nodes[name] = Node(node.boot, node.admin_state, ended_boot=node.ended_boot)
+            state.nodes[name] = NodeRecord(node.boot, node.admin_state, ended_boot=node.ended_boot)
     return state
 
 
@@ -95,11 +99,11 @@ def _is_drained(state: State, switch: str) -> bool:
     return state.node(switch).admin_state is AdminState.DRAINED
 
 
-def _machines(saved: State, replaced: State, fabric: Fabric) -> dict[str, Machine]:
+def _machines(saved: State, replaced: State, fabric: Fabric) -> dict[str, MachineRecord]:
     """A dead machine never reports to a new store, and must be known all the same to be declared off."""
     with_nodes = set(fabric.machines.values())
     unheard = {
-        name: Machine(each.software, secrets=each.secrets, layout=each.layout)
+        name: MachineRecord(each.software, secrets=each.secrets, layout=each.layout)
         for name, each in saved.machines.items()
         if name in with_nodes
     }

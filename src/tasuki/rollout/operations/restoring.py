@@ -23,7 +23,7 @@ from tasuki.rollout.model.count_records import Tally, Totals
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.run_states import RunCause, RunState
-from tasuki.rollout.model.state import Event, State, version_key
+from tasuki.rollout.model.state import State, TimelineEvent, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.operations import restored_registers
 from tasuki.rollout.operations.restore_sources import with_hardware
@@ -89,7 +89,7 @@ def restored(
         if tenant.endpoints:
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
     keep_history(state, replaced, is_later=latest is not None, now_s=now_s)
-    state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
+    state.record(TimelineEvent(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
 
 
@@ -277,7 +277,7 @@ def _keep_losses(state: State, latest: State, now_s: float) -> None:
         )
         if is_short:
             message = "Counts that were made after the backup may have been lost."
-            state.record(Event(now_s, "counts_lost", message, deployment=name))
+            state.record(TimelineEvent(now_s, "counts_lost", message, deployment=name))
 
 
 def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:

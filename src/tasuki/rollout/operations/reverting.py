@@ -12,7 +12,7 @@ from datetime import UTC, datetime
 from tasuki.rollout.model.deployment_records import Deployment, Version
 from tasuki.rollout.model.history import skip_numbers
 from tasuki.rollout.model.indexed import IndexedTable
-from tasuki.rollout.model.state import Event, State, TenantToken
+from tasuki.rollout.model.state import State, TenantToken, TimelineEvent
 from tasuki.rollout.wishes import tenancy
 
 
@@ -26,7 +26,9 @@ def keep_history(state: State, replaced: State, *, is_later: bool, now_s: float)
         state.events = IndexedTable(sorted((audit_trail | state.events).items()))
     for deployment in tenancy.deployments_of(replaced, None):
         if summary := _summary(deployment, replaced, state):
-            state.record(Event(now_s, "reverted", summary, deployment=deployment.id, author=tenancy.OPERATOR))
+            state.record(
+                TimelineEvent(now_s, "reverted", summary, deployment=deployment.id, author=tenancy.OPERATOR)
+            )
 
 
 def _keep_tokens(state: State, replaced: State, *, is_later: bool, now_s: float) -> None:

@@ -14,7 +14,7 @@ from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
-from tasuki.rollout.model.state import Maintenance, Node
+from tasuki.rollout.model.state import Maintenance, NodeRecord
 from tasuki.rollout.operations import deadlines
 from tasuki.rollout.routing.generations import kept_open_unheard
 from tasuki.rollout.view.situation import Situation
@@ -91,7 +91,7 @@ def _why_blocked(situation: Situation, switch: str, request: Maintenance) -> tup
     return patience.why_drops_wait(situation, switch) if is_late_to_drop else ()
 
 
-def _is_lasting(situation: Situation, reason: Reason, node: Node, request: Maintenance) -> bool:
+def _is_lasting(situation: Situation, reason: Reason, node: NodeRecord, request: Maintenance) -> bool:
     """Say whether a reason is more than a rollout or a detour that will pass, or a drop that is allowed."""
     if patience.is_overruled(reason, request):
         return False

@@ -18,16 +18,16 @@ from typing import Any
 from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
-from tasuki.place.network import View
+from tasuki.place.network import NetworkView
 from tasuki.rollout.admitting.admission import Admission
-from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.background.wanted_moves import wanted_moves
 from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.model.count_records import Tallies
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.generation_records import Stage
-from tasuki.rollout.model.indexed import IndexedTable, Stamp
+from tasuki.rollout.model.indexed import IndexedTable, TableToken
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.policy import Policy
 from tasuki.rollout.model.records import RETIREMENT
@@ -66,7 +66,7 @@ _Splits = Sequence[tuple[CompileJob, Compiled | Refusal]]
 
 
 @dataclass(frozen=True, slots=True)
-class Verdict:
+class ChangeVerdict:
     """Who would be `moved`, and the flaws that their new placements would have. With `reasons` it fails.
 
     `to_split` are the deployments that lacked room on smaller switches, with limits for another split. A
@@ -86,7 +86,7 @@ def try_and_commit(
     decide: Callable[[Situation], State | Refusal],
     *,
     dry: bool,
-) -> Procedure[Verdict]:
+) -> Procedure[ChangeVerdict]:
     """Try what `decide` does to the fabric, and store that unless it fails or the run is `dry`.
 
     If only a rollout stands in the way, it waits a while for that to finish.
@@ -112,7 +112,7 @@ def _try_once(
     decide: Callable[[Situation], State | Refusal],
     *,
     dry: bool,
-) -> Procedure[Verdict]:
+) -> Procedure[ChangeVerdict]:
     before = now()
     asked = decide(before)
     if isinstance(asked, Refusal):
@@ -122,13 +122,13 @@ def _try_once(
         before = now()
         asked = decide(before)
     if isinstance(asked, Refusal):
-        return Verdict(reasons=asked.reasons)
+        return ChangeVerdict(reasons=asked.reasons)
     if asked.changed_tables(before.state) <= {"carried_out"}:
-        return Verdict()
+        return ChangeVerdict()
     needed = _for_a_worker(replace(before, state=asked))
     attempt = partial(_try, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
     builds: dict[str, Build] = {}
-    verdict: Verdict = yield ForJob(CallJob(partial(attempt, builds)))
+    verdict: ChangeVerdict = yield ForJob(CallJob(partial(attempt, builds)))
     while unsplit := {name: limits for name, limits in verdict.to_split.items() if name not in builds}:
         for name, limits in unsplit.items():
             deployment = needed.deployments[name]
@@ -160,7 +160,7 @@ def _try_once(
         return rehearsal.rehearse_change(situation, coming, untried) or decided
 
     outcome = yield from commit(decide_on_the_same_fabric)
-    return Verdict(reasons=outcome.reasons) if isinstance(outcome, Refusal) else verdict
+    return ChangeVerdict(reasons=outcome.reasons) if isinstance(outcome, Refusal) else verdict
 
 
 def without_links(
@@ -236,7 +236,7 @@ def _try(
     policy: Policy,
     builds: Mapping[str, Build],
     splits: _Splits = (),
-) -> Verdict:
+) -> ChangeVerdict:
     before = Situation(Network(present), state, observed, now_s, policy)
     draft = _under_way(present.machines, state, observed, now_s, policy)
     verdict = _move_misfits(draft, builds)
@@ -254,7 +254,11 @@ def _try(
     if reasons or not is_new:
         return replace(verdict, reasons=tuple(reasons))
     outcome = _run_with(splits, _cannot_restart(draft), draft.network)
-    return Verdict(awaits=outcome) if isinstance(outcome, CompileJob) else replace(verdict, reasons=outcome)
+    return (
+        ChangeVerdict(awaits=outcome)
+        if isinstance(outcome, CompileJob)
+        else replace(verdict, reasons=outcome)
+    )
 
 
 def _run_with(splits: _Splits, procedure: Procedure[Outcome], network: Network) -> Outcome | CompileJob:
@@ -292,7 +296,7 @@ def _with_switches_returned(given: Situation) -> Situation:
     for switch in returned.intersection(draft.switches_in(AdminState.DRAINING, AdminState.DRAINED)):
         draft.transition(switch, Cause.RELEASED)
     down = {name: since_s for name, since_s in given.observed.down.items() if name not in returned}
-    return replace(draft, observed=replace(given.observed, down=down, pipelines=Stamp()))
+    return replace(draft, observed=replace(given.observed, down=down, pipelines=TableToken()))
 
 
 def _cannot_drain(draft: Situation, remodelled: set[str]) -> Procedure[tuple[Reason, ...]]:
@@ -366,7 +370,7 @@ def _under_way(
     return replace(draft, network=Network(changes.topology_of(draft).planned(machines)))
 
 
-def _move_misfits(draft: Situation, builds: Mapping[str, Build]) -> Verdict:
+def _move_misfits(draft: Situation, builds: Mapping[str, Build]) -> ChangeVerdict:
     """Move misfit releases one at a time.
 
     A release that finds no room is retried once another has freed some.
@@ -392,19 +396,21 @@ def _move_misfits(draft: Situation, builds: Mapping[str, Build]) -> Verdict:
             moved.add(deployment.name)
             failures, to_split = {}, {}
     reasons = tuple(reason for each in failures.values() for reason in each)
-    return Verdict(tuple(sorted(moved)), tuple(warnings), reasons, to_split)
+    return ChangeVerdict(tuple(sorted(moved)), tuple(warnings), reasons, to_split)
 
 
 def _next_misfit(
     draft: Situation, skipping: dict[str, list[Reason]]
-) -> tuple[Deployment, Move, Reason] | None:
+) -> tuple[Deployment, ReleaseMove, Reason] | None:
     for name, move in wanted_moves(draft).items():
         if name not in skipping and (why := misfits(draft).of(move.old)):
             return draft.state.deployments[name], move, why
     return None
 
 
-def _place(draft: Situation, deployment: Deployment, move: Move, build: Build | None) -> Release | Refusal:
+def _place(
+    draft: Situation, deployment: Deployment, move: ReleaseMove, build: Build | None
+) -> Release | Refusal:
     build = build or move.old.build
 
     def decide(situation: Situation, placement: Placement) -> State | Refusal:
@@ -444,7 +450,7 @@ def _needed_for_ever(draft: Situation) -> Iterator[Reason]:
             yield Reason("no_path", message, subjects=(name, switch), remedy=remedy)
 
 
-def _cut_off(state: State, view: View) -> Iterator[str]:
+def _cut_off(state: State, view: NetworkView) -> Iterator[str]:
     """Yield the deployments whose ports do not all reach one connected part of a network."""
     for deployment in state.deployments.values():
         if release := state.next_release(deployment):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from tasuki.fabric import Refusal
 from tasuki.place import Attempt, first_limits, next_limits, refusal_of
-from tasuki.rollout.admitting.place_jobs import Move, place_job
+from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
 from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.heritage import Heritage
@@ -40,7 +40,7 @@ def _replaced(
 ) -> State | Refusal:
     state, network, avoid = situation.state, situation.network, situation.switches_to_avoid()
     subject, service = subject_of(state, deployment, old), old.chain.service
-    move = Move(old, avoid, None if old.serial == deployment.target else state.target(deployment))
+    move = ReleaseMove(old, avoid, None if old.serial == deployment.target else state.target(deployment))
     attempts: list[Attempt] = []
     limits = first_limits(network, service, avoid)
     while len(attempts) < situation.policy.most_splits:

@@ -41,7 +41,7 @@ class DryRunDrain:
 
 
 @dataclass(frozen=True, slots=True)
-class Change:
+class ChangeIntent:
     """A change of intent that needs no solver, such as `intent.delete`. Answered with what it decided."""
 
     decide: Callable[[Situation], State | Refusal]
@@ -49,7 +49,10 @@ class Change:
 
 @dataclass(frozen=True, slots=True)
 class Refit:
-    """A change that may take parts of the fabric away, and is tried first. Answered with a `Verdict`."""
+    """A change that may take parts of the fabric away, and is tried first.
+
+    Answered with a `ChangeVerdict`.
+    """
 
     decide: Callable[[Situation], State | Refusal]
     is_dry_run: bool = False
@@ -63,7 +66,7 @@ class Stop:
     lease_s: float | None = None
 
 
-Request = Submit | DryRun | DryRunDrain | Change | Refit | Stop
+Request = Submit | DryRun | DryRunDrain | ChangeIntent | Refit | Stop
 
 
 # What goes in

@@ -17,7 +17,7 @@ from tasuki.rollout.operations import forecast, stopping, trial
 from tasuki.rollout.reconciler.events import (
     Asked,
     BlobsSaved,
-    Change,
+    ChangeIntent,
     Done,
     DryRun,
     DryRunDrain,
@@ -36,7 +36,7 @@ from tasuki.rollout.reconciler.events import (
     Withdrawn,
 )
 from tasuki.rollout.reconciler.procedures import Procedures
-from tasuki.rollout.reconciler.saving import Saving, Write, counted_from
+from tasuki.rollout.reconciler.saving import StateSaver, StateWrite, counted_from
 from tasuki.rollout.routing.configs import NodeConfigs, changed_nodes
 from tasuki.rollout.step_timing import StepTiming
 from tasuki.rollout.view.jobs import (
@@ -48,7 +48,7 @@ from tasuki.rollout.view.jobs import (
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.route_jobs import Routings
-from tasuki.rollout.view.route_orders import Order
+from tasuki.rollout.view.route_orders import RouteOrder
 from tasuki.rollout.view.situation import Counted, Situation
 
 _CONFIGS_IN_A_PIECE = 16
@@ -77,7 +77,7 @@ class Reconciler:
     ) -> None:
         self.network = network
         self.policy = policy = policy.for_outage(network.longest_outage_s)
-        self._saving = Saving(state, now_s, policy)
+        self._saving = StateSaver(state, now_s, policy)
         self.frozen: str | None = None
         self._fabric_revision = _fabric_revision(state)
         self._now_s = now_s
@@ -214,7 +214,7 @@ class Reconciler:
                 if links and switches:
                     return trial.without_links(self.situation(), self._admission, name, links, foretell)
                 return foretell(self.situation())
-            case Change(decide):
+            case ChangeIntent(decide):
                 return commit(decide)
             case Refit(decide, is_dry_run):
                 return trial.try_and_commit(self.situation, self._admission, decide, dry=is_dry_run)
@@ -259,7 +259,7 @@ class Reconciler:
         for order in self._memory.orders.take_unsent():
             self._procedures.start_own_at_once(self._fetch(order))
 
-    def _fetch(self, order: Order) -> Procedure[None]:
+    def _fetch(self, order: RouteOrder) -> Procedure[None]:
         try:
             answers: Routings = yield ForJob(order.batch)
             if isinstance(answer := answers.get(order.job.deployment), Routing):
@@ -345,7 +345,7 @@ class Reconciler:
             until_s, reports = self._saving.date_of_reports_s(self._now_s), self.situation()
         if not self.frozen:
             counted = counted_from(reports, state, until_s)
-            self._begin_write(Write(state, planned=Planned(situation.now_s, hit), counted=counted))
+            self._begin_write(StateWrite(state, planned=Planned(situation.now_s, hit), counted=counted))
 
     def _save_counts_during_a_step(self) -> None:
         """Keep the counts that clients are shown from ageing during a long step."""
@@ -361,7 +361,7 @@ class Reconciler:
 
         If deciding takes long, the later requests are left to the next save.
         """
-        write, until_s = Write(self.state), self._now_s + self.policy.slow_step_s
+        write, until_s = StateWrite(self.state), self._now_s + self.policy.slow_step_s
         for ticket in self._procedures.ready_to_commit():
             situation = replace(self.situation(), state=write.state)
             write.outcomes[ticket] = outcome = self._procedures.decide(ticket, situation, frozen=self.frozen)
@@ -373,17 +373,17 @@ class Reconciler:
         self._timing.note_commits(self.situation(), len(write.outcomes))
         self._begin_write(write)
 
-    def _begin_write(self, write: Write) -> None:
+    def _begin_write(self, write: StateWrite) -> None:
         before = self.state
         if save := self._saving.begin(write, self._now_s):
             self._outputs.append(save)
         else:
             self._begin_announcing(before, write)
 
-    def _begin_announcing(self, before: State, write: Write) -> None:
+    def _begin_announcing(self, before: State, write: StateWrite) -> None:
         self._announcement = self._advance(self._announce(before, write))
 
-    def _announce(self, before: State, write: Write) -> Iterator[None]:
+    def _announce(self, before: State, write: StateWrite) -> Iterator[None]:
         """Send the configs of the state in force, all together. No round goes on until they are sent."""
         configs: dict[str, NodeConfig] = {}
         may_tell = self._observed.is_complete and not self.frozen

@@ -19,7 +19,7 @@ from tasuki.rollout.view.situation import Counted, Situation
 
 
 @dataclass(slots=True)
-class Write:
+class StateWrite:
     """A state on its way to the store, and the procedures that go on once it is there."""
 
     state: State
@@ -29,12 +29,12 @@ class Write:
     """The reports whose counts it takes in, if it does."""
 
 
-class Saving:
+class StateSaver:
     """`state` is in force, and `stored` is what a new leader would find. They differ only in counts."""
 
     def __init__(self, state: State, now_s: float, policy: Policy) -> None:
         self.state = self.stored = state
-        self.under_way: Write | None = None
+        self.under_way: StateWrite | None = None
         self.counts_stored = self._counts_in_force = Counted(now_s)
         """The reports whose counts are in `stored`."""
         self.counted_s = -math.inf
@@ -53,7 +53,7 @@ class Saving:
     def are_counts_due(self, now_s: float) -> bool:
         return not 0 <= now_s - self._counts_saved_s < self._policy.save_counts_every_s
 
-    def begin(self, write: Write, now_s: float) -> Save | None:
+    def begin(self, write: StateWrite, now_s: float) -> Save | None:
         """Return the save that a write needs. If it needs none, its state is in force at once."""
         changed = write.state.changed_tables(self.stored)
         has_counts = bool(changed) and accounts.have_tallies_moved(self.stored, write.state)
@@ -76,13 +76,13 @@ class Saving:
         state = accounts.with_latest_counts(self.state, situation.observed)
         counted = counted_from(situation, state, self.date_of_reports_s(situation.now_s))
         if accounts.have_tallies_moved(self.stored, state):
-            self.under_way = Write(state, counted=counted)
+            self.under_way = StateWrite(state, counted=counted)
             return Save(self.stored, state)
         self.counts_stored = self._counts_in_force = counted
         self._counts_saved_s = situation.now_s  # Or every round of a long step would compare all tallies.
         return None
 
-    def finish(self, now_s: float) -> Write:
+    def finish(self, now_s: float) -> StateWrite:
         """Put the write in force whose save has become durable, and return it."""
         write, self.under_way = self.under_way, None
         if write is None:
@@ -91,7 +91,7 @@ class Saving:
         self.stored, self._counts_saved_s = write.state, now_s
         return write
 
-    def _put_in_force(self, write: Write, *, are_counts_stored: bool) -> None:
+    def _put_in_force(self, write: StateWrite, *, are_counts_stored: bool) -> None:
         self.state = write.state
         if write.counted and write.counted.until_s >= self._counts_in_force.until_s:
             self._counts_in_force = write.counted

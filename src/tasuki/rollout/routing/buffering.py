@@ -5,7 +5,7 @@ packets. The next generation gets a `Resume` entry for each such group, which ta
 
 Sometimes the only route left leads through a switch that is being reprogrammed, or a link in hold-down. The
 generation goes ahead all the same, so that no other flow waits, and the groups that lack a route get a
-`Wait`: they go on buffering.
+`BufferingGroup`: they go on buffering.
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
 be slow or gone when they do. But the switches and links may also never return. So such a wait holds nothing
@@ -19,13 +19,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Forward, Hop, Ingress, Phase, Resume, Run
+from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Forward, Ingress, NextHop, Phase, Resume, Run
 from tasuki.forwarding.cpu_port import fit_packet_outs
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
-from tasuki.place.network import View
+from tasuki.place.network import NetworkView
 from tasuki.rollout.model.deployment_records import Release
-from tasuki.rollout.model.generation_records import Generation, Stage, Wait
+from tasuki.rollout.model.generation_records import BufferingGroup, Generation, Stage
 from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import wanted_segments
@@ -37,7 +37,7 @@ from tasuki.rollout.view.giving_up import in_service_on_return, is_gone
 from tasuki.rollout.view.situation import Situation
 
 
-class _Group(NamedTuple):
+class _NextHopGroup(NamedTuple):
     """One next-hop group of one entry of one node."""
 
     node: str
@@ -91,10 +91,10 @@ def would_drop(situation: Situation, pending: Generation) -> bool:
 def _dead_ends(generation: Generation) -> set[tuple[str, Resume]]:
     """Return each `Resume` whose packets a generation drops, with its node."""
     sources = (
-        _only_source(generation.routing, Hop(node, index))
+        _only_source(generation.routing, NextHop(node, index))
         for node, entries in generation.routing.entries.items()
         for index, entry in enumerate(entries)
-        if not any(entry.groups.values()) and not _wait_at(generation, _Group(node, index, 0))
+        if not any(entry.groups.values()) and not _wait_at(generation, _NextHopGroup(node, index, 0))
     )
     return set(filter(None, sources))
 
@@ -140,19 +140,19 @@ def buffers_begun_packets(situation: Situation, generations: Iterable[Generation
     return False
 
 
-def buffering_groups(situation: Situation, generation: Generation) -> Iterator[_Group]:
+def buffering_groups(situation: Situation, generation: Generation) -> Iterator[_NextHopGroup]:
     """Yield the groups at which nodes report packets."""
     if generation.number not in situation.observed.troubled:
         return
     for node in generation.routing.entries:
         if progress := situation.progress(node, generation):
             for entry, number in sorted(progress.buffered):
-                yield _Group(node, entry, number)
+                yield _NextHopGroup(node, entry, number)
 
 
 def _groups_without_route(
     situation: Situation, current: Generation, silent: Container[str] = ()
-) -> Iterator[_Group]:
+) -> Iterator[_NextHopGroup]:
     """Follow the packets from every ingress, as the nodes would, to the groups that would buffer them.
 
     The `silent` switches are taken for dead, although their neighbours may not have fenced them yet.
@@ -165,14 +165,14 @@ def _groups_without_route(
     for endpoint in situation.endpoints_of(current):
         for index, entry in enumerate(entries[endpoint]):
             if isinstance(entry.action, Ingress):
-                ahead.append(Hop(endpoint, index))
-    seen: set[Hop] = set()
+                ahead.append(NextHop(endpoint, index))
+    seen: set[NextHop] = set()
     while ahead:
         at = ahead.pop()
         for number, hops in entries[at.node][at.entry].groups.items():
             if number == TO_STANDBY:
                 continue
-            group = _Group(at.node, at.entry, number)
+            group = _NextHopGroup(at.node, at.entry, number)
             live = [hop for hop in hops if not _is_link_dead(situation, current, at.node, hop.node)]
             live = [hop for hop in live if hop.node not in silent]
             if not live and (hops or _wait_at(current, group)):
@@ -199,15 +199,15 @@ def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> 
     return False
 
 
-def _still_filling(situation: Situation, current: Generation) -> Iterator[_Group]:
+def _still_filling(situation: Situation, current: Generation) -> Iterator[_NextHopGroup]:
     """Yield the waits of resumed packets to which an older generation may yet pass more."""
     for wait in (*current.waits, *current.silent_waits):
-        source = _only_source(current.routing, Hop(wait.node, wait.entry))
+        source = _only_source(current.routing, NextHop(wait.node, wait.entry))
         if source and _may_get_more(situation, *source):
-            yield _Group(wait.node, wait.entry, wait.group)
+            yield _NextHopGroup(wait.node, wait.entry, wait.group)
 
 
-def _only_source(routing: Routing, at: Hop) -> tuple[str, Resume] | None:
+def _only_source(routing: Routing, at: NextHop) -> tuple[str, Resume] | None:
     """Return the `Resume` that all of an entry's packets come from, if there is one, with its node."""
     if isinstance(action := routing.entries[at.node][at.entry].action, Resume):
         return at.node, action
@@ -220,22 +220,24 @@ def _may_get_more(situation: Situation, node: str, resume: Resume) -> bool:
     return older is not None and not situation.reached(node, older, Phase.CLOSED)
 
 
-def _before_unjoined_racks(situation: Situation, current: Generation) -> Iterator[_Group]:
+def _before_unjoined_racks(situation: Situation, current: Generation) -> Iterator[_NextHopGroup]:
     """Yield the groups that may yet get packets, and whose only hop is a rack that has yet to join."""
     for rack in sorted(situation.yet_to_join(current) - current.gone_endpoints):
         for switch in situation.fabric.neighbours.get(rack, ()):
             if (progress := situation.progress(switch, current)) is None or rack in progress.admitted:
                 continue
             for index, entry in enumerate(current.routing.entries[switch]):
-                source = _only_source(current.routing, Hop(switch, index))
+                source = _only_source(current.routing, NextHop(switch, index))
                 if source and not _may_get_more(situation, *source):
                     continue
                 for number, hops in entry.groups.items():
                     if {hop.node for hop in hops} == {rack} and number != TO_STANDBY and not entry.watched:
-                        yield _Group(switch, index, number)
+                        yield _NextHopGroup(switch, index, number)
 
 
-def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> list[_Group]:
+def _not_resumed(
+    situation: Situation, generation: Generation, groups: Iterable[_NextHopGroup]
+) -> list[_NextHopGroup]:
     """Keep the groups on nodes in reach that no committed generation resumes already."""
     return [
         group
@@ -244,7 +246,7 @@ def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[
     ]
 
 
-def is_resumed(situation: Situation, generation: Generation, group: _Group) -> bool:
+def is_resumed(situation: Situation, generation: Generation, group: _NextHopGroup) -> bool:
     committed = (
         later
         for later in situation.state.generations_of(generation.deployment)
@@ -253,7 +255,7 @@ def is_resumed(situation: Situation, generation: Generation, group: _Group) -> b
     return any(_resumes(later, generation, group) for later in committed)
 
 
-def _resumes(later: Generation, generation: Generation, group: _Group) -> bool:
+def _resumes(later: Generation, generation: Generation, group: _NextHopGroup) -> bool:
     resume = Resume(generation.number, group.entry, group.number)
     return any(entry.action == resume for entry in later.routing.entries.get(group.node, ()))
 
@@ -292,7 +294,9 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
     return tuple(found)
 
 
-def _owners_without_cells(situation: Situation, generation: Generation, release: Release) -> Iterator[_Group]:
+def _owners_without_cells(
+    situation: Situation, generation: Generation, release: Release
+) -> Iterator[_NextHopGroup]:
     """Yield where owners that have yet to get their cells would buffer their packets, if no cells came.
 
     They find that out only once the next generation is committed, which must then resume the packets.
@@ -304,10 +308,10 @@ def _owners_without_cells(situation: Situation, generation: Generation, release:
             if progress and register not in progress.confirmed and progress.phase < Phase.CLOSED:
                 for index, entry in enumerate(generation.routing.entries[owner]):
                     if isinstance(entry.action, Run) and entry.action.segment == segment and entry.sources:
-                        yield _Group(owner, index, UNRUN)
+                        yield _NextHopGroup(owner, index, UNRUN)
 
 
-def _goal(generation: Generation, group: _Group) -> Run | Deliver | None:
+def _goal(generation: Generation, group: _NextHopGroup) -> Run | Deliver | None:
     """Find what was to happen next to the packets of a group, unless all its ways cross retired nodes."""
     if wait := _wait_at(generation, group):
         return wait.goal
@@ -315,7 +319,7 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver | None:
     own = entries[group.node][group.entry]
     if isinstance(own.action, Ingress) and own.groups.get(group.number) == ():  # Its rack was out of reach.
         return Run(0, own.action.port)
-    ahead = [Hop(group.node, group.entry)]
+    ahead = [NextHop(group.node, group.entry)]
     if group.number != UNRUN:
         ahead = list(reversed(entries[group.node][group.entry].groups[group.number]))
     while ahead:
@@ -326,7 +330,7 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver | None:
             return replace(entry.action, standby=False, is_resumed=False)
         if isinstance(entry.action, Deliver):
             return entry.action
-        if wait := _wait_at(generation, _Group(hop.node, hop.entry, 0)):
+        if wait := _wait_at(generation, _NextHopGroup(hop.node, hop.entry, 0)):
             return wait.goal
         ahead += reversed(entry.groups[0])
     return None
@@ -364,7 +368,7 @@ def _is_new(goal: Run) -> bool:
 
 def find_waits(
     situation: Situation, release: Release, routing: Routing, resumed: Sequence[PickUp]
-) -> tuple[tuple[Wait, ...], tuple[Wait, ...]]:
+) -> tuple[tuple[BufferingGroup, ...], tuple[BufferingGroup, ...]]:
     """Choose which of a new generation's groups with no hops are to buffer packets, not drop them.
 
     Returns the groups that will have a route soon, and the groups that wait for silent switches.
@@ -393,7 +397,9 @@ def find_waits(
     return tuple(waits), tuple(silent_waits)
 
 
-def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[PickUp]) -> Iterator[Wait]:
+def _groups_without_hops(
+    release: Release, routing: Routing, resumed: Sequence[PickUp]
+) -> Iterator[BufferingGroup]:
     goals = {(pickup.node, pickup.resume): pickup.goal for pickup in resumed}
     last_segment = len(release.chain.segments) - 1
     for node, entries in routing.entries.items():
@@ -403,28 +409,28 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
                     continue
                 match entry.action:
                     case Ingress(port=port):
-                        yield Wait(node, index, group, Run(0, port))
+                        yield BufferingGroup(node, index, group, Run(0, port))
                     case Run(earlier_passes=earlier) if group == PASS_PORT:
-                        yield Wait(node, index, group, Run(0, PASS_PORT, False, earlier + 1))
+                        yield BufferingGroup(node, index, group, Run(0, PASS_PORT, False, earlier + 1))
                     case Run(segment=segment) if segment == last_segment:
-                        yield Wait(node, index, group, Deliver(group))
+                        yield BufferingGroup(node, index, group, Deliver(group))
                     case Run(segment=segment, earlier_passes=earlier):
                         following = release.chain.forks.following(segment)[group]
-                        yield Wait(node, index, group, Run(following, earlier_passes=earlier))
+                        yield BufferingGroup(node, index, group, Run(following, earlier_passes=earlier))
                     case Resume() | Forward():
-                        source = _only_source(routing, Hop(node, index))
+                        source = _only_source(routing, NextHop(node, index))
                         if source and (goal := goals[source]):
-                            yield Wait(node, index, group, goal)
+                            yield BufferingGroup(node, index, group, goal)
 
 
-def _wait_at(generation: Generation, group: _Group) -> Wait | None:
+def _wait_at(generation: Generation, group: _NextHopGroup) -> BufferingGroup | None:
     for wait in (*generation.waits, *generation.silent_waits):
         if (wait.node, wait.entry, wait.group) == group:
             return wait
     return None
 
 
-def _must_all_wait(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> bool:
+def _must_all_wait(situation: Situation, generation: Generation, groups: Iterable[_NextHopGroup]) -> bool:
     """Say whether these groups can only go on waiting.
 
     An older generation's groups cannot, since it must close.
@@ -447,7 +453,7 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
     return True
 
 
-def may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
+def may_wait_in_vain(situation: Situation, generation: Generation, group: _NextHopGroup) -> bool:
     """Say whether a group waits for nodes that are still silent."""
     if _awaits_a_silent_rack(situation, generation, group):
         return True
@@ -457,7 +463,7 @@ def may_wait_in_vain(situation: Situation, generation: Generation, group: _Group
     return wait.is_unexplained or not _Outlook(situation, release, generation.routing).has_route_soon(wait)
 
 
-def _awaits_a_silent_rack(situation: Situation, generation: Generation, group: _Group) -> bool:
+def _awaits_a_silent_rack(situation: Situation, generation: Generation, group: _NextHopGroup) -> bool:
     """Say whether a group's next hop is an invited rack that is still silent. No other route would help."""
     hops = generation.routing.entries[group.node][group.entry].groups.get(group.number, ())
     return any(hop.node in generation.invited and not situation.up(hop.node) for hop in hops)
@@ -507,22 +513,25 @@ class _Outlook:
         self._wanted = wanted_segments(situation.state)
         self._state = situation.state
 
-    def has_route_now(self, wait: Wait) -> bool:
+    def has_route_now(self, wait: BufferingGroup) -> bool:
         return self._has_route(wait, frozenset(), self._outage.links)
 
-    def has_route_soon(self, wait: Wait) -> bool:
+    def has_route_soon(self, wait: BufferingGroup) -> bool:
         return self._has_route(wait, self._returning_for(wait), self._dead_links)
 
-    def has_route_if_silent_wake(self, wait: Wait) -> bool:
+    def has_route_if_silent_wake(self, wait: BufferingGroup) -> bool:
         return self._has_route(wait, self._returning_for(wait) | self._silent)
 
-    def _returning_for(self, wait: Wait) -> frozenset[str]:
+    def _returning_for(self, wait: BufferingGroup) -> frozenset[str]:
         """A switch cannot empty while it holds packets, so no draining switch waits for another."""
         draining = self._outage.draining
         return self._returning - draining if wait.node in draining else self._returning
 
     def _has_route(
-        self, wait: Wait, returning: frozenset[str], held_down: frozenset[frozenset[str]] = frozenset()
+        self,
+        wait: BufferingGroup,
+        returning: frozenset[str],
+        held_down: frozenset[frozenset[str]] = frozenset(),
     ) -> bool:
         absent = (self._outage.nodes | self._outage.draining) - returning - self._invited - {wait.node}
         view = self._network.without(Outage(absent, held_down))
@@ -534,7 +543,7 @@ class _Outlook:
                 return True
         return False
 
-    def _reaches(self, view: View, start: str, goal: str) -> bool:
+    def _reaches(self, view: NetworkView, start: str, goal: str) -> bool:
         """A switch with no other beside it can run one segment, but a packet must leave it between two."""
         return view.hops(start, goal) < FAR or (start == goal and len(self._hosts) == 1)
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric, Port
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
-from tasuki.forwarding.entries import Hop, ordered_groups
+from tasuki.forwarding.entries import NextHop, ordered_groups
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
@@ -364,7 +364,7 @@ def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[
     if not (stateful := release.chain.stateful_segments) or generation.stage is Stage.CLOSED:
         return {}  # No node installs a closed generation, and its hops may lead to retired nodes.
     waiting = [
-        (Hop(wait.node, wait.entry), wait.group)
+        (NextHop(wait.node, wait.entry), wait.group)
         for wait in (*generation.waits, *generation.silent_waits)
         if has_register_ahead(release, wait.goal)
     ]

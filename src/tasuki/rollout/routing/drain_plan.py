@@ -16,7 +16,7 @@ from dataclasses import replace
 from itertools import filterfalse, islice
 
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.plans import Plan, plans_of, unsettled
+from tasuki.rollout.model.plans import ReleasePlan, plans_of, unsettled
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import pace, spares
@@ -80,11 +80,11 @@ def _only_crossing(situation: Situation, leaving: frozenset[str], staying: froze
                 yield plan.deployment.id
 
 
-def _has_a_copy_on(plan: Plan, leaving: frozenset[str]) -> bool:
+def _has_a_copy_on(plan: ReleasePlan, leaving: frozenset[str]) -> bool:
     return any(not leaving.isdisjoint(release.switches) for release in plan.releases)
 
 
-def _must_move(state: State, plan: Plan, leaving: frozenset[str]) -> bool:
+def _must_move(state: State, plan: ReleasePlan, leaving: frozenset[str]) -> bool:
     if plan.coming is None or leaving.isdisjoint(plan.coming.switches):
         return False
     return not flips_before_it_moves(state, plan.deployment, plan.coming)

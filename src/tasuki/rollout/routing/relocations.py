@@ -6,7 +6,7 @@ The last of those has no hop, or leads to a silent rack's `Deliver` for resumed 
 
 from typing import NamedTuple
 
-from tasuki.forwarding import Deliver, Forward, Hop, Resume
+from tasuki.forwarding import Deliver, Forward, NextHop, Resume
 from tasuki.place import Routing
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import cached_while_alive
@@ -16,7 +16,7 @@ class Relocation(NamedTuple):
     """The `entries` lead from that of the `resume` to the one at which the packets wait."""
 
     resume: Resume
-    entries: tuple[Hop, ...]
+    entries: tuple[NextHop, ...]
 
 
 @cached_while_alive
@@ -24,12 +24,15 @@ def relocations(routing: Routing) -> tuple[Relocation, ...]:
     found = []
     for node, entries in routing.entries.items():
         for index, entry in enumerate(entries):
-            if isinstance(entry.action, Resume) and len(way := _way_to_a_wait(routing, Hop(node, index))) > 1:
+            if (
+                isinstance(entry.action, Resume)
+                and len(way := _way_to_a_wait(routing, NextHop(node, index))) > 1
+            ):
                 found.append(Relocation(entry.action, way))
     return tuple(found)
 
 
-def _way_to_a_wait(routing: Routing, start: Hop) -> tuple[Hop, ...]:
+def _way_to_a_wait(routing: Routing, start: NextHop) -> tuple[NextHop, ...]:
     way = [start]
     while hops := routing.entries[way[-1].node][way[-1].entry].groups.get(0):
         if hops[0].node not in routing.entries:  # The node has been retired.

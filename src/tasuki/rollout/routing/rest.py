@@ -13,7 +13,7 @@ from tasuki.forwarding import NodeReport
 from tasuki.place import Placement
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.generation_records import Generation, Stage
-from tasuki.rollout.model.indexed import Stamp
+from tasuki.rollout.model.indexed import TableToken
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.room import wanted_by, wanted_segments
@@ -106,7 +106,7 @@ def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
     situation = given.draft()
     if returning := just_failed(given):
         down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
-        situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
+        situation = replace(situation, observed=replace(given.observed, down=down, pipelines=TableToken()))
     state = situation.state
     if returning or not given.switches_to_avoid() - state.requested():
         _unblock(situation)

@@ -9,7 +9,7 @@ ranked within it. A *turn* is the tuple of those numbers, and a lower one goes f
 from collections.abc import Collection
 from graphlib import TopologicalSorter
 
-from tasuki.forwarding import UNRUN, Hop, Turn
+from tasuki.forwarding import UNRUN, NextHop, Turn
 from tasuki.rollout.model.generation_records import Generation
 
 _Place = tuple[str, int, int]
@@ -23,7 +23,7 @@ def turns(generation: Generation, places: Collection[_Place]) -> dict[_Place, Tu
     while ahead:
         if (place := ahead.pop()) not in after:
             node, entry, group = place
-            hops = [Hop(node, entry)] if group == UNRUN else entries[node][entry].groups.get(group, ())
+            hops = [NextHop(node, entry)] if group == UNRUN else entries[node][entry].groups.get(group, ())
             after[place] = [
                 (hop.node, hop.entry, each)
                 for hop in hops

@@ -17,7 +17,7 @@ from fnmatch import fnmatchcase
 
 from tasuki.p4 import is_added
 from tasuki.rollout.model.generation_records import as_stored
-from tasuki.rollout.model.records import Machine
+from tasuki.rollout.model.records import MachineRecord
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.view.situation import Situation, in_words
 
@@ -140,7 +140,7 @@ def is_off(situation: Situation, machine: str) -> bool:
     return seconds_until_off(situation, machine) == 0
 
 
-def awaited_machines(situation: Situation) -> dict[str, Machine]:
+def awaited_machines(situation: Situation) -> dict[str, MachineRecord]:
     """Return the machines that an operation may wait for: all that are not off."""
     return {name: each for name, each in situation.state.machines.items() if not is_off(situation, name)}
 

@@ -10,7 +10,7 @@ from cachetools import LRUCache
 
 from tasuki.fabric import Reason
 from tasuki.place import Routing
-from tasuki.rollout.model.indexed import Stamp
+from tasuki.rollout.model.indexed import TableToken
 from tasuki.rollout.view.budget import Budget
 from tasuki.rollout.view.route_orders import RouteOrders
 from tasuki.rollout.view.traffic_meter import TrafficMeter
@@ -102,7 +102,7 @@ class Memory:
     """When a switch was last claimed."""
     could_wait_s: float = -math.inf
     """When a step was last allowed to wait for workers."""
-    taken_in: tuple[Stamp, int] | None = None
+    taken_in: tuple[TableToken, int] | None = None
     """The tallies with this stamp have taken in this many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)
     """By tenant, the first versions that are being admitted."""

@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from tasuki.forwarding import NodeReport, Progress
 from tasuki.forwarding.patches import patch_between
-from tasuki.rollout.model.indexed import IndexedTable, Stamp
+from tasuki.rollout.model.indexed import IndexedTable, TableToken
 from tasuki.rollout.model.policy import Policy
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.milestones import is_short_of_a_milestone
@@ -74,7 +74,7 @@ class Observed:
     """When each generation in `troubled` was first reported as troubled."""
     latest_revision: int = 0
     """The highest that any node has reported."""
-    pipelines: Stamp = field(default_factory=Stamp)
+    pipelines: TableToken = field(default_factory=TableToken)
     """Stays the same until a node comes, goes, or reports another pipeline."""
     outlines: IndexedTable[str, NodeReport] = field(default_factory=IndexedTable)
     """The `reports`, with nothing but their pipelines."""
@@ -145,7 +145,7 @@ class Observer:
         self._troubles: dict[str, set[int]] = {}
         self._troubled_since_s: dict[int, float] = {}
         self._latest_revision = 0
-        self._pipelines = Stamp()
+        self._pipelines = TableToken()
         self._news = self._minor_news = 0
         self._stirred = IndexedTable[str | int, int]()
         self._moved_on = IndexedTable[int, int]()
@@ -200,7 +200,7 @@ class Observer:
         live_before = earlier.generations if earlier and node not in self._down else {}
         changed = patch_between(live_before, report.generations if report else {})
         if not (report and earlier and report.pipeline == earlier.pipeline and node not in self._down):
-            self._pipelines = Stamp()
+            self._pipelines = TableToken()
         goes_well = node not in self._down and node not in self._ailing and _goes_well(earlier, report)
         if report is None:
             is_news = node not in self._down

@@ -6,13 +6,13 @@ from dataclasses import replace
 from itertools import chain
 from typing import TypeVar
 
-from tasuki.fabric import Layout, Needs, StageUse, stage_use, sum_stage_use
+from tasuki.fabric import Needs, StageLayout, StageUse, stage_use, sum_stage_use
 from tasuki.place import Occupancy, Routing, only_copies
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.plans import Plan, plans_of, unsettled, users_of_releases
+from tasuki.rollout.model.plans import ReleasePlan, plans_of, unsettled, users_of_releases
 from tasuki.rollout.model.room import charges_of, releases_by_host, stale_switches
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.sums import others_of
@@ -89,7 +89,7 @@ def _occupancy(
     )
 
 
-def _plans_without(state: State, deployments: Collection[str | None]) -> IndexedTable[str, Plan]:
+def _plans_without(state: State, deployments: Collection[str | None]) -> IndexedTable[str, ReleasePlan]:
     plans = plans_of(state).copy()
     for name in filter(None, deployments):
         plans.put(name, None)
@@ -104,17 +104,17 @@ def _only(switches: Set[str], by_node: Mapping[str, Value]) -> dict[str, Value]:
 
 
 @inverted
-def _by_primary_switch(plan: Plan) -> Mapping[str, bool]:
+def _by_primary_switch(plan: ReleasePlan) -> Mapping[str, bool]:
     return dict.fromkeys(_primary_switches(plan.releases[-1]) if plan.releases else (), True)
 
 
 @inverted
-def _by_routed_node(plan: Plan) -> Mapping[str, bool]:
+def _by_routed_node(plan: ReleasePlan) -> Mapping[str, bool]:
     reserved = (release.placement.route_entries for release in plan.releases[-1:])
     return dict.fromkeys(chain(*reserved, *(routing.lasting for routing in _in_use(plan))), True)
 
 
-def _in_use(plan: Plan) -> list[Routing]:
+def _in_use(plan: ReleasePlan) -> list[Routing]:
     """List the routes that packets get now, if there are any."""
     return [each.routing for each in plan.generations if each.stage is not Stage.PENDING][-1:]
 
@@ -130,7 +130,7 @@ _crossing_counts, _routed_counts = mapped(_count), mapped(_count)
 @cached_while_alive
 def _stage_uses(*releases: Release) -> Mapping[str, Stages]:
     """Add up what the copies take of each switch. A copy that several releases share counts once."""
-    distinct: dict[str, dict[str, tuple[Layout, Needs]]] = defaultdict(dict)
+    distinct: dict[str, dict[str, tuple[StageLayout, Needs]]] = defaultdict(dict)
     for release in releases:
         for segment, copy in release.copies():
             distinct[copy.switch][segment.id] = copy.layout, segment.needs
@@ -138,7 +138,7 @@ def _stage_uses(*releases: Release) -> Mapping[str, Stages]:
 
 
 @inverted
-def _stages_by_switch(plan: Plan) -> Mapping[str, Stages]:
+def _stages_by_switch(plan: ReleasePlan) -> Mapping[str, Stages]:
     return _stage_uses(*plan.releases)
 
 
@@ -211,7 +211,9 @@ def _pinned(situation: Situation, *, without: Collection[str]) -> set[str]:
     return pinned | _last_uplinks(situation, plans, away)
 
 
-def _last_uplinks(situation: Situation, plans: IndexedTable[str, Plan], away: frozenset[str]) -> set[str]:
+def _last_uplinks(
+    situation: Situation, plans: IndexedTable[str, ReleasePlan], away: frozenset[str]
+) -> set[str]:
     last: set[str] = set()
     for rack in _by_rack(plans):
         uplinks = situation.fabric.neighbours.get(rack, ())
@@ -237,24 +239,24 @@ def needed_open(state: State, *, besides: str | None) -> int:
 
 
 @inverted
-def _by_copies(plan: Plan) -> Mapping[int, bool]:
+def _by_copies(plan: ReleasePlan) -> Mapping[int, bool]:
     return {release.chain.service.copies: True for release in plan.releases[-1:]}
 
 
 @inverted
-def _by_only_copy(plan: Plan) -> Mapping[str, bool]:
+def _by_only_copy(plan: ReleasePlan) -> Mapping[str, bool]:
     return {
         switch: True for release in plan.releases for switch in only_copies(release.chain, release.placement)
     }
 
 
 @inverted
-def _by_primary_switch_of_any(plan: Plan) -> Mapping[str, bool]:
+def _by_primary_switch_of_any(plan: ReleasePlan) -> Mapping[str, bool]:
     return dict.fromkeys(chain(*map(_primary_switches, plan.releases)), True)
 
 
 @inverted
-def _by_rack(plan: Plan) -> Mapping[str, bool]:
+def _by_rack(plan: ReleasePlan) -> Mapping[str, bool]:
     return {port.endpoint: True for release in plan.releases for port in release.chain.service.ports}
 
 

@@ -24,7 +24,7 @@ _KEPT_S = 2.0
 
 
 @dataclass(slots=True)
-class Order:
+class RouteOrder:
     """`number` counts the orders since the deployment last got routes. `routing` is None if it has failed."""
 
     release: Release
@@ -87,8 +87,8 @@ class RouteOrders:
     """
 
     def __init__(self) -> None:
-        self._orders: dict[str, Order] = {}
-        self._unsent: list[Order] = []
+        self._orders: dict[str, RouteOrder] = {}
+        self._unsent: list[RouteOrder] = []
         self._looked_s = -math.inf
         self.is_open = True
         self.waves: list[list[str]] = []
@@ -102,7 +102,7 @@ class RouteOrders:
     def under_way(self) -> set[str]:
         return {deployment for deployment, order in self._orders.items() if order.is_under_way}
 
-    def serving(self, job: RouteJob) -> Order | None:
+    def serving(self, job: RouteJob) -> RouteOrder | None:
         order = self._orders.get(job.deployment)
         return order if order and order.serves(job) else None
 
@@ -125,7 +125,7 @@ class RouteOrders:
             self._orders[name].wave = wave
         for release, job, earlier in lacking:
             if earlier is None or not earlier.is_under_way:
-                self._orders[job.deployment] = Order(
+                self._orders[job.deployment] = RouteOrder(
                     release,
                     job,
                     charges,
@@ -137,7 +137,7 @@ class RouteOrders:
                 self._unsent.append(self._orders[job.deployment])
         return bool(lacking)
 
-    def take_unsent(self) -> list[Order]:
+    def take_unsent(self) -> list[RouteOrder]:
         unsent, self._unsent = self._unsent, []
         return unsent
 

@@ -18,7 +18,7 @@ from tasuki.rollout.model.indexed import IndexedTable, known_while
 from tasuki.rollout.model.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.model.run_states import RunCause, next_run_state
-from tasuki.rollout.model.state import TABLES, Event, State, link_ends
+from tasuki.rollout.model.state import TABLES, State, TimelineEvent, link_ends
 from tasuki.rollout.view.memory import Memory, Setback
 from tasuki.rollout.view.observed import (
     Observed,
@@ -338,7 +338,7 @@ class Situation:
         return updated
 
     def record(self, kind: str, message: str, **details: Any) -> None:
-        self.state.record(Event(self.now_s, kind, message, **details))
+        self.state.record(TimelineEvent(self.now_s, kind, message, **details))
 
 
 class _Containment(NamedTuple):

@@ -25,7 +25,7 @@ from tasuki.rollout.view.situation import Situation
 _ASK = "Trying again will not help until you hold less, or the operator raises"
 
 
-class Quota:
+class DeploymentQuota:
     """What one deployment may take, beside the other deployments of its tenant.
 
     Each deployment counts with the most that any of its releases holds, since a pause can keep an earlier
@@ -35,7 +35,9 @@ class Quota:
     def __init__(self, situation: Situation, tenant: str, deployment: str, *, at_rest: bool = False) -> None:
         """`at_rest` leaves out the releases that rollouts under way will give up by themselves."""
         state = situation.state
-        self._at_rest = None if at_rest else partial(Quota, situation, tenant, deployment, at_rest=True)
+        self._at_rest = (
+            None if at_rest else partial(DeploymentQuota, situation, tenant, deployment, at_rest=True)
+        )
         self._fabric = situation.fabric
         self._tenant = tenant
         self._rights = state.tenants[tenant]
@@ -59,7 +61,7 @@ class Quota:
     def check_ports(self, service: Service) -> None:
         self._check(lambda quota: quota._check_pairs(service))
 
-    def _check(self, limit: Callable[["Quota"], None]) -> None:
+    def _check(self, limit: Callable[["DeploymentQuota"], None]) -> None:
         """A limit that is passed only until other rollouts have ended is no reason for a final answer."""
         try:
             limit(self)
@@ -148,9 +150,13 @@ class Quota:
         return allowed
 
 
-def quota_of(situation: Situation, author: str | None, deployment: str) -> Quota | None:
+def quota_of(situation: Situation, author: str | None, deployment: str) -> DeploymentQuota | None:
     """Return the quota that holds for whoever submits a deployment. The operator has none."""
-    return Quota(situation, author, deployment) if author and author in situation.state.tenants else None
+    return (
+        DeploymentQuota(situation, author, deployment)
+        if author and author in situation.state.tenants
+        else None
+    )
 
 
 def _room_of(fabric: Fabric) -> Counter[str]:

@@ -7,7 +7,7 @@ from tasuki.place import Chain, Network, reserve
 from tasuki.place.hosts.room import MANY_SWITCHES
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.indexed import cached_while_alive, mapped
-from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
@@ -46,7 +46,7 @@ def charge(state: State, deployment: Deployment) -> StageUse:
 
 
 @mapped
-def _charges(plan: Plan) -> StageUse:
+def _charges(plan: ReleasePlan) -> StageUse:
     target = plan.releases[-1] if plan.deployment.target is not None else None
     serving = plan.serving if plan.deployment.paused else None
     if target and serving:

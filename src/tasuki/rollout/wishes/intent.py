@@ -17,7 +17,7 @@ from tasuki.rollout.model.deployment_records import (
     Version,
 )
 from tasuki.rollout.model.generation_records import Stage
-from tasuki.rollout.model.guards import Guard
+from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, require_heritage, settle_kept_rows
 from tasuki.rollout.model.history import forget_versions, pass_over
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
@@ -68,7 +68,7 @@ class Edit:
     clears_arrays: bool = False
     heritage: Heritage | None = None
     rejects: bool = False
-    guard: Guard | None = None
+    guard: GuardRecord | None = None
 
     @property
     def request(self) -> str:

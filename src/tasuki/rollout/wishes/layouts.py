@@ -8,7 +8,7 @@ from tasuki.fabric import Needs, Reason, Refusal, layout_faults, overuse, stage_
 from tasuki.place.relayout import Layouts, placement_with
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import inverted
-from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
@@ -24,7 +24,7 @@ def residents(state: State, *, besides: str) -> dict[str, dict[str, Needs]]:
 
 
 @inverted
-def _segments_by_switch(plan: Plan) -> Mapping[str, Mapping[str, Needs]]:
+def _segments_by_switch(plan: ReleasePlan) -> Mapping[str, Mapping[str, Needs]]:
     """A deployment gives no segments while it has two releases, or one that is only a candidate."""
     found: dict[str, dict[str, Needs]] = {switch: {} for each in plan.releases for switch in each.switches}
     if len(plan.releases) == 1 and plan.releases[0].serial > 0:

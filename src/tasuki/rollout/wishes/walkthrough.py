@@ -29,7 +29,7 @@ from tasuki.rollout.model.deployment_records import Deployment, ExplicitRoutes, 
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import Derived, IndexedTable, cached_while_alive, derived_by, inverted
 from tasuki.rollout.model.room import charge_for, largest_charge, wanted_by
-from tasuki.rollout.model.state import Node
+from tasuki.rollout.model.state import NodeRecord
 from tasuki.rollout.model.sums import others_of
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, newly_stranded
 from tasuki.rollout.routing.schedule import Schedule, along, explicit_routes, usable
@@ -84,7 +84,7 @@ class _Loading(NamedTuple):
 
 
 @dataclass(slots=True)
-class _Room:
+class _Bookings:
     """What each deployment holds. A drain works on a copy, and adds each detour as it is found."""
 
     charges: dict[str, Occupancy]
@@ -97,8 +97,8 @@ class _Room:
         self._total = self._total or others_of(self.charges, None)
         return self._total
 
-    def replacing(self, deployment: str, charge: Occupancy) -> "_Room":
-        return _Room(self.charges | {deployment: charge})
+    def replacing(self, deployment: str, charge: Occupancy) -> "_Bookings":
+        return _Bookings(self.charges | {deployment: charge})
 
     def add(self, deployment: str, routes: Placement | Routing) -> None:
         charge = self.charges[deployment]
@@ -115,14 +115,14 @@ class _Room:
 
 
 def _update_copies(
-    copies: IndexedTable[tuple[str, str], bool], switch: str, old: Node | None, new: Node | None
+    copies: IndexedTable[tuple[str, str], bool], switch: str, old: NodeRecord | None, new: NodeRecord | None
 ) -> None:
     before, after = (node.segments if node else frozenset() for node in (old, new))
     for segment in before ^ after:
         copies.put((switch, segment), segment in after or None)
 
 
-_ordered_copies: Derived[str, Node, tuple[str, str], bool] = derived_by(_update_copies)
+_ordered_copies: Derived[str, NodeRecord, tuple[str, str], bool] = derived_by(_update_copies)
 """Derives from the nodes the switch and the segment's id of each copy that has been ordered to load."""
 
 
@@ -169,7 +169,7 @@ class Walkthrough:
         self._only_uplinks: dict[Release, set[str]] = {}
         self._ordered_copies = _ordered_copies(state.nodes)
         self._releases_by_switch = _releases_by_switch(state.releases)
-        self._room = _Room({each.id: self._reserved_by(each) for each in state.deployments.values()})
+        self._room = _Bookings({each.id: self._reserved_by(each) for each in state.deployments.values()})
 
         # Deployments that have a route already come first, then the rollouts by their age.
         deployments = state.deployments.values()
@@ -303,7 +303,7 @@ class Walkthrough:
         return is_whole and not (serving and self._are_divided(serving, coming))
 
     def _load_early(
-        self, name: str, serving: Release | None, coming: Release, loading: _Loading, room: _Room
+        self, name: str, serving: Release | None, coming: Release, loading: _Loading, room: _Bookings
     ) -> Obstacle | None:
         """The planner may take them in any order, so each must be able to go last, on the fewest copies."""
         blocked = {}
@@ -326,7 +326,7 @@ class Walkthrough:
             self._routes_at_rest(name, release, self._hosts(release, loading.before)), posture.routes
         )
 
-    def _load_late(self, name: str, coming: Release, loading: _Loading, room: _Room) -> Obstacle | None:
+    def _load_late(self, name: str, coming: Release, loading: _Loading, room: _Bookings) -> Obstacle | None:
         """Find any order that works. Each load adds copies, so none can spoil another's step."""
         waiting, loaded = loading.lacking, set[str]()
         blocked: dict[str, tuple[Reason, ...]] = {}
@@ -378,7 +378,7 @@ class Walkthrough:
             old, coming.excusing(self._lay(job, coming, self._room, routes), self._lost_racks(coming))
         )
         if not reasons and all(hosts):
-            room, most_entries = _Room(self._room.charges), max(coming.placement.route_entries.values())
+            room, most_entries = _Bookings(self._room.charges), max(coming.placement.route_entries.values())
             counted = self._with_entries(job, routes, room, most_entries)
             reasons = counted.reasons if isinstance(counted, Refusal) else ()
         if not reasons and not all(hosts):
@@ -418,7 +418,7 @@ class Walkthrough:
 
     # A drain
 
-    def _drain(self, switch: str, postures: list[_Posture], room: _Room) -> tuple[Reason, ...]:
+    def _drain(self, switch: str, postures: list[_Posture], room: _Bookings) -> tuple[Reason, ...]:
         """Route everyone around a switch and note that as a step, or else say what harm it does."""
         crossing = []
         for posture in sorted(postures, key=lambda each: each.deployment):
@@ -455,16 +455,18 @@ class Walkthrough:
             reasons = found.reasons
         return reasons
 
-    def _holding(self, given: _Room, postures: list[_Posture]) -> _Room:
+    def _holding(self, given: _Bookings, postures: list[_Posture]) -> _Bookings:
         """Return a copy of `given`, in which these postures hold their room until they have left it."""
-        room = _Room(dict(given.charges))
+        room = _Bookings(dict(given.charges))
         for posture in postures:
             is_charged = any(posture.routes is each.routes for each in self._postures[posture.deployment])
             if not is_charged:
                 room.add(posture.deployment, posture.routes)
         return room
 
-    def _detours(self, switch: str, postures: list[_Posture], room: _Room, stored: Step) -> Step | Refusal:
+    def _detours(
+        self, switch: str, postures: list[_Posture], room: _Bookings, stored: Step
+    ) -> Step | Refusal:
         """Keep the detours of a `stored` step that still fit, and then search for the others."""
         jobs = [draining(self._job(each.deployment, each.release, each.hosts), {switch}) for each in postures]
         pairs = sorted(zip(postures, jobs, strict=True), key=lambda pair: not self._usable(stored, pair[1]))
@@ -490,7 +492,7 @@ class Walkthrough:
         return tuple(step)
 
     def _with_entries(
-        self, job: RouteJob, routes: ExplicitRoutes, room: _Room, most_entries: int
+        self, job: RouteJob, routes: ExplicitRoutes, room: _Bookings, most_entries: int
     ) -> ExplicitRoutes | Refusal:
         """Count a detour's route entries on the switches that may be short. Bypasses avoid such switches.
 
@@ -540,7 +542,7 @@ class Walkthrough:
                 only |= uplinks
         return only
 
-    def _are_roomy(self, links: Collection[tuple[str, str]], room: _Room, more: Load) -> bool:
+    def _are_roomy(self, links: Collection[tuple[str, str]], room: _Bookings, more: Load) -> bool:
         """Say whether some links have ample room, even with `more` load on them."""
         capacity_mbps, taken = self._situation.fabric.capacity_mbps, room.total.load
         for link in links:
@@ -620,7 +622,7 @@ class Walkthrough:
         return usable(known, job, self._situation.fabric)
 
     def _route(
-        self, job: RouteJob, release: Release, room: _Room, known: Sequence[ExplicitRoutes]
+        self, job: RouteJob, release: Release, room: _Bookings, known: Sequence[ExplicitRoutes]
     ) -> Routing:
         """Lay the first of the `known` routes that can be used and that fits, or else search."""
         for routes in self._usable(known, job):
@@ -630,7 +632,9 @@ class Walkthrough:
                     return routing
         return self._lay(job, release, room, None)
 
-    def _lay(self, job: RouteJob, release: Release, room: _Room, routes: ExplicitRoutes | None) -> Routing:
+    def _lay(
+        self, job: RouteJob, release: Release, room: _Bookings, routes: ExplicitRoutes | None
+    ) -> Routing:
         """Run a job, along explicit routes if there are any.
 
         Every edit rehearses all unfinished rollouts again. So results are kept while they fit.

@@ -3,9 +3,9 @@
 from tasuki.split.carry.abstraction import Abstraction, abstract
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, gates_of
-from tasuki.split.carry.cuts import Part, parts_of
-from tasuki.split.carry.layout import Group, Layout, Room
-from tasuki.split.carry.witness import Witness, witness_of
+from tasuki.split.carry.cuts import SegmentPart, parts_of
+from tasuki.split.carry.layout import CutLayout, FreeSlots, ValueGroup
+from tasuki.split.carry.witness import WorstPacket, witness_of
 
 __all__ = [
     "ALWAYS",
@@ -13,11 +13,11 @@ __all__ = [
     "Abstraction",
     "Coding",
     "Condition",
-    "Group",
-    "Layout",
-    "Part",
-    "Room",
-    "Witness",
+    "CutLayout",
+    "FreeSlots",
+    "SegmentPart",
+    "ValueGroup",
+    "WorstPacket",
     "abstract",
     "gates_of",
     "parts_of",

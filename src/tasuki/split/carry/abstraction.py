@@ -11,14 +11,14 @@ from tasuki.fabric.cost import members
 from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.pricing import Pricing
-from tasuki.split.carry.witness import Witness
+from tasuki.split.carry.witness import WorstPacket
 from tasuki.split.dataflow import (
     REMEMBERED,
     Dataflow,
-    Demand,
     Term,
+    TermUse,
     Unit,
-    Use,
+    UseTracker,
     in_order,
     needed_operands,
     operand_uses,
@@ -47,9 +47,9 @@ class Abstraction:
     points: Points
     nodes: list[Node]
     writer: dict[Term, int]
-    reads: list[dict[Term, Use]]
+    reads: list[dict[Term, TermUse]]
     pricing: Pricing
-    problem: search.Problem
+    problem: search.SplitProblem
 
     @cached_property
     def reading_units(self) -> dict[Term, int]:
@@ -63,7 +63,7 @@ class Abstraction:
                 readers[point] = readers.get(point, 0) | own
         return readers
 
-    def repriced(self, witnesses: Sequence[Witness]) -> search.Problem:
+    def repriced(self, witnesses: Sequence[WorstPacket]) -> search.SplitProblem:
         """Add these packets to the samples, and return the problem with its new prices."""
         self.pricing.learn(witnesses)
         return _priced(self.problem.units, self.pricing)
@@ -78,8 +78,8 @@ def abstract(flow: Dataflow, passes: Collection[Pass]) -> Abstraction:
     )
 
 
-def _priced(units: tuple[search.Unit, ...], pricing: Pricing) -> search.Problem:
-    return search.Problem(units, tuple(pricing.values()), tuple(pricing.overhead_bits()))
+def _priced(units: tuple[search.SearchUnit, ...], pricing: Pricing) -> search.SplitProblem:
+    return search.SplitProblem(units, tuple(pricing.values()), tuple(pricing.overhead_bits()))
 
 
 def _position(node: Unit | Term) -> tuple[int, int]:
@@ -95,7 +95,7 @@ class _Builder:
         self._inputs = {*self.points.codings, *(t for t in flow.parsed.values() if t.kind == "parsed")}
         self.nodes: list[Node] = []
         self.writer: dict[Term, int] = {}
-        self.reads: list[dict[Term, Use]] = []
+        self.reads: list[dict[Term, TermUse]] = []
         self._alike: dict[Hashable, int] = {}
         work: list[Unit | Term] = [*flow.units, *(point for point in self.points.codings if point.operands)]
         for item in sorted(work, key=_position):
@@ -109,7 +109,7 @@ class _Builder:
             self.reads.append({})
         self._names = list(self._node_names())
 
-    def units_and_pricing(self) -> tuple[tuple[search.Unit, ...], Pricing]:
+    def units_and_pricing(self) -> tuple[tuple[search.SearchUnit, ...], Pricing]:
         leaving = self._frontier([*self._flow.departure.uses(), *self.points.frame.kept()])
         reads = [*self.reads[:-1], _merged(self.reads[-1], leaving)]
         pricing = Pricing(self._flow, self._passes, self.points, self.writer, reads)
@@ -139,7 +139,7 @@ class _Builder:
             points.append(point)
             self.reads[number] = _merged(self.reads[number], reads)
 
-    def _points_read(self, uses: Iterable[Use], made_of: Iterable[Term], own: int) -> dict[Term, Use]:
+    def _points_read(self, uses: Iterable[TermUse], made_of: Iterable[Term], own: int) -> dict[Term, TermUse]:
         """Return what `uses` come to, and one bit of every other point that the node is `made_of`.
 
         Glue is shared, so a node must also wait for the inputs that its own uses do without.
@@ -155,17 +155,17 @@ class _Builder:
                     pending += point.operands
                 elif point not in reads:
                     use = self.points.codings[point].use
-                    reads[point] = Use(point, use.bits & -use.bits, use.care)
+                    reads[point] = TermUse(point, use.bits & -use.bits, use.care)
         return {point: reads[point] for point in in_order(reads)}
 
-    def _frontier(self, uses: Iterable[Use], own: int = 0) -> dict[Term, Use]:
+    def _frontier(self, uses: Iterable[TermUse], own: int = 0) -> dict[Term, TermUse]:
         """Return the points and parsed values that these uses depend on, except the `own` unit's."""
         inputs = self._inputs
 
         def is_input(term: Term) -> bool:
             return term in inputs and not term.origins & own
 
-        found = Demand(uses, is_input).uses
+        found = UseTracker(uses, is_input).uses
         return {term: use for term, use in found.items() if term in inputs and not term.origins & own}
 
     def _node_names(self) -> Iterator[str]:
@@ -181,7 +181,7 @@ class _Builder:
             seen[name] += 1
             yield f"{name} #{seen[name]}"
 
-    def _units(self) -> Iterator[search.Unit]:
+    def _units(self) -> Iterator[search.SearchUnit]:
         program = self._flow.program
         in_source, repeats = self._source_order(), {"repeat", "rename"} <= set(self._passes)
         last_user: dict[str, int] = {}
@@ -189,7 +189,7 @@ class _Builder:
             after = self._waits(self.reads[i])
             if not isinstance(node, Unit):
                 repeatable = bool(node) and "recompute" in self._passes
-                yield search.Unit(name, staged=False, after=tuple(after.items()), repeatable=repeatable)
+                yield search.SearchUnit(name, staged=False, after=tuple(after.items()), repeatable=repeatable)
                 continue
             for array in (arrays := node.arrays):
                 after.setdefault(last_user.get(array, i), 0)
@@ -197,7 +197,7 @@ class _Builder:
             after.pop(i, None)
             for earlier, gap in in_source.get(name, ()):
                 after[earlier] = max(gap, after.get(earlier, 0))
-            yield search.Unit(
+            yield search.SearchUnit(
                 name,
                 *table_blocks(node.table, program),
                 staged=not node.is_glue,
@@ -245,9 +245,9 @@ class _Builder:
         return order
 
 
-def _merged(some: Mapping[Term, Use], others: Mapping[Term, Use]) -> dict[Term, Use]:
+def _merged(some: Mapping[Term, TermUse], others: Mapping[Term, TermUse]) -> dict[Term, TermUse]:
     merged = dict(some)
     for term, use in others.items():
         old = merged.get(term, use)
-        merged[term] = Use(term, old.bits | use.bits, old.care & use.care)
+        merged[term] = TermUse(term, old.bits | use.bits, old.care & use.care)
     return merged

@@ -1,16 +1,16 @@
 """Finds the fewest bits in which a value can cross a cut."""
 
 from tasuki.records import Record
-from tasuki.split.dataflow import Demand, Facts, Term, Use, all_bits
+from tasuki.split.dataflow import Facts, Term, TermUse, UseTracker, all_bits
 
 
 class Coding(Record, frozen=True):
     """How a value is encoded: the `sent` bits of the value, or of its position in `codes` if there are any.
 
-    `cases` are as `Demand` gives them.
+    `cases` are as `UseTracker` gives them.
     """
 
-    use: Use
+    use: TermUse
     cases: tuple[Facts, ...]
     sent: int
     codes: tuple[int, ...] = ()
@@ -29,11 +29,11 @@ class Coding(Record, frozen=True):
         return self.use.care | self.term.support
 
 
-def coding_of(term: Term, demand: Demand, *, narrow: bool) -> Coding:
+def coding_of(term: Term, demand: UseTracker, *, narrow: bool) -> Coding:
     use, cases = demand.uses[term], demand.cases(term)
     if not narrow and use.term.ones > 0:
         whole = all_bits(use.term.ones.bit_length())
-        return Coding(Use(term, whole, use.care), cases, whole)
+        return Coding(TermUse(term, whole, use.care), cases, whole)
     if use.term.choices:
         codes = tuple(sorted({choice & use.bits for choice in use.term.choices}))
         if (bits := (len(codes) - 1).bit_length()) < use.bits.bit_count():

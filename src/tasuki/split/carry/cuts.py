@@ -8,30 +8,30 @@ from msgspec import structs
 
 from tasuki.split.carry.abstraction import Abstraction
 from tasuki.split.carry.coding import coding_of
-from tasuki.split.carry.layout import Layout, Planner
+from tasuki.split.carry.layout import CutLayout, LayoutPlanner
 from tasuki.split.carry.slots import best_matched
-from tasuki.split.dataflow import Demand, Term, Unit, Use
+from tasuki.split.dataflow import Term, TermUse, Unit, UseTracker
 from tasuki.split.naming import unnumbered
 
 
 @dataclass(frozen=True, slots=True)
-class Part:
+class SegmentPart:
     """One segment. `uses` has every term that it needs. The last has no `outgoing`."""
 
     units: tuple[Unit, ...]
-    uses: Mapping[Term, Use]
-    incoming: Layout
-    outgoing: Layout | None
+    uses: Mapping[Term, TermUse]
+    incoming: CutLayout
+    outgoing: CutLayout | None
 
 
-Layouts = dict[Hashable, Layout]
+Layouts = dict[Hashable, CutLayout]
 """The cuts of one abstraction that have been laid out, each by the nodes before it and the segments after."""
 
 
 def parts_of(
     abstraction: Abstraction, segments: Sequence[Sequence[int]], layouts: Layouts | None = None
-) -> list[Part]:
-    """Build each segment's `Part`, from the last back, since a cut carries only what is needed after it.
+) -> list[SegmentPart]:
+    """Build each `SegmentPart`, from the last back, since a cut carries only what is needed after it.
 
     `layouts` is a cache that this reads and fills, since the splits of one search share most of their cuts.
     """
@@ -43,26 +43,28 @@ class _Cutter:
         self._abstraction, self._flow, self._segments = abstraction, abstraction.flow, segments
         self._first_segment = {node: k for k, nodes in reversed(list(enumerate(segments))) for node in nodes}
         self._frame = abstraction.points.frame
-        self._still_read = Demand(field for use in self._frame.kept() for field in self._frame.occupied(use))
+        self._still_read = UseTracker(
+            field for use in self._frame.kept() for field in self._frame.occupied(use)
+        )
 
-    def parts(self, layouts: Layouts) -> list[Part]:
-        parts: list[Part] = []
-        outgoing: Layout | None = None
+    def parts(self, layouts: Layouts) -> list[SegmentPart]:
+        parts: list[SegmentPart] = []
+        outgoing: CutLayout | None = None
         for k in reversed(range(len(self._segments))):
             units, earlier = self._units(k), self._from_earlier(k)
             wanted = [use for unit in units for use in unit.uses]
             wanted += (outgoing or self._flow.departure).uses()
-            demand = Demand(wanted, earlier.__contains__, within=self._abstraction.points.inputs)
+            demand = UseTracker(wanted, earlier.__contains__, within=self._abstraction.points.inputs)
             uses = demand.uses
             _check_sources((uses.keys() - earlier) & self._abstraction.writer.keys(), units)
             for use in (use for use in uses.values() if use.term.kind == "parsed"):
                 for care in demand.cases(use.term):
-                    self._still_read.add(self._frame.occupied(Use(use.term, use.bits, care)))
+                    self._still_read.add(self._frame.occupied(TermUse(use.term, use.bits, care)))
             cut = frozenset(chain(*self._segments[:k])), tuple(map(tuple, self._segments[k:]))
             if cut not in layouts:
-                layouts[cut] = self._layout(earlier & uses.keys(), demand, k, outgoing) if k else Layout()
+                layouts[cut] = self._layout(earlier & uses.keys(), demand, k, outgoing) if k else CutLayout()
             incoming = layouts[cut]
-            parts.append(Part(units, uses, incoming, outgoing))
+            parts.append(SegmentPart(units, uses, incoming, outgoing))
             outgoing = incoming
         return parts[::-1]
 
@@ -84,7 +86,9 @@ class _Cutter:
         made = {point for point, i in writers.items() if i not in here and self._first_segment[i] < k}
         return made | {leaf for leaf in self._flow.parsed.values() if leaf.kind == "arrival" and k}
 
-    def _layout(self, crossing: Iterable[Term], demand: Demand, k: int, later: Layout | None) -> Layout:
+    def _layout(
+        self, crossing: Iterable[Term], demand: UseTracker, k: int, later: CutLayout | None
+    ) -> CutLayout:
         passes = self._abstraction.passes
         # By name, so that a value keeps its place when an edit gives it another writer.
         by_name = sorted(crossing, key=lambda term: (unnumbered(term.description), term.index))
@@ -95,7 +99,7 @@ class _Cutter:
         flags = {f: flag for f, flag in self._abstraction.points.flags.items() if not f.origins & ~done}
         # A segment that is told the parser's choice cannot make it again, so it must pass it on.
         choices = later.choices if later else self._frame.choices.values()
-        planner = Planner(self._flow, self._abstraction.points, passes, self._still_read, choices)
+        planner = LayoutPlanner(self._flow, self._abstraction.points, passes, self._still_read, choices)
         return planner.lay_out(values, flags, matched)
 
 

@@ -22,11 +22,11 @@ from tasuki.split.carry.slots import Matched, Slot, free_bits
 from tasuki.split.carry.worst_case import Packet, most_excess
 from tasuki.split.dataflow import (
     Dataflow,
-    Demand,
     Facts,
     Growth,
     Term,
-    Use,
+    TermUse,
+    UseTracker,
     all_bits,
     in_order,
     validity_facts,
@@ -40,7 +40,7 @@ _LEAST_DECIDED_BITS = 8
 
 
 @dataclass(frozen=True, slots=True)
-class Group:
+class ValueGroup:
     """Values that are sent where a condition holds."""
 
     when: Condition
@@ -48,7 +48,7 @@ class Group:
 
 
 @dataclass(frozen=True, slots=True)
-class Room:
+class FreeSlots:
     """Slots that are free where a condition holds."""
 
     when: Condition
@@ -56,7 +56,7 @@ class Room:
 
 
 @dataclass(frozen=True, slots=True)
-class Layout:
+class CutLayout:
     """The carried header has the `restored` fields, the parser's `choices`, flags, and the string's head.
 
     The string begins with the `deciding` groups. They always lie in the head, and their conditions test only
@@ -68,10 +68,10 @@ class Layout:
 
     restored: tuple[tuple[p4.Field, int], ...] = ()
     choices: tuple[Choice, ...] = ()
-    deciding: tuple[Group, ...] = ()
-    groups: tuple[Group, ...] = ()
-    rooms: tuple[Room, ...] = ()
-    matched: Room | None = None
+    deciding: tuple[ValueGroup, ...] = ()
+    groups: tuple[ValueGroup, ...] = ()
+    rooms: tuple[FreeSlots, ...] = ()
+    matched: FreeSlots | None = None
     overflow_headers: int = 0
     excess_bits: int = 0
     worst_packet: Packet = dataclasses.field(default_factory=dict, compare=False)
@@ -105,19 +105,19 @@ class Layout:
     def head_bits(self) -> int:
         return 8 * self.bytes - self.fixed_bits
 
-    def without(self, terms: Collection[Term], growth: Sequence[Growth]) -> "Layout":
+    def without(self, terms: Collection[Term], growth: Sequence[Growth]) -> "CutLayout":
         """Return the layout as it would be if these values did not have to cross."""
-        groups = (Group(g.when, tuple(v for v in g.values if v.term not in terms)) for g in self.groups)
+        groups = (ValueGroup(g.when, tuple(v for v in g.values if v.term not in terms)) for g in self.groups)
         layout = replace(self, groups=tuple(groups))
         excess_bits, packet = most_excess(_weights(layout), growth if self.overflow_headers else ())
         return replace(layout, excess_bits=excess_bits, worst_packet=packet)
 
-    def uses(self) -> list[Use]:
+    def uses(self) -> list[TermUse]:
         """List the terms that the sender must compute."""
-        return [Use(value.term, value.use.bits, care) for value in self.values for care in value.cases]
+        return [TermUse(value.term, value.use.bits, care) for value in self.values for care in value.cases]
 
 
-class Planner:
+class LayoutPlanner:
     """Lays out one cut. `still_read` has the uses that later segments make of overwritable fields.
 
     The cut may carry any of `choices`. It carries a choice if that frees a field on which the parser
@@ -129,7 +129,7 @@ class Planner:
         flow: Dataflow,
         points: Points,
         passes: Collection[Pass],
-        still_read: Demand,
+        still_read: UseTracker,
         choices: Collection[Choice],
     ) -> None:
         self._flow, self._passes, self._still_read, self._choices = flow, passes, still_read, choices
@@ -138,7 +138,7 @@ class Planner:
 
     def lay_out(
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
-    ) -> Layout:
+    ) -> CutLayout:
         """The shortest layout that is found, and of equals the simplest."""
         layout = finest = self._measured(self._arranged(values, [], self._by_headers, matched))
         if layout.bytes > 1 and "overlay" in self._passes:
@@ -158,7 +158,7 @@ class Planner:
 
     def _overlaid(
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
-    ) -> Layout:
+    ) -> CutLayout:
         """A layout that goes by the narrow values and flags on which enough bits depend to earn a place."""
         candidates = self._candidates(values, flags)
         conditions = self._by_headers.deciding_by(_headers_needed(candidates))
@@ -192,9 +192,9 @@ class Planner:
         deciders: Sequence[Coding],
         conditions: Conditions,
         matched: Matched | None,
-    ) -> Layout:
+    ) -> CutLayout:
         deciding, flow = {value.term for value in deciders}, self._flow
-        layout = Layout(
+        layout = CutLayout(
             restored=tuple((field, flow.program.bits(field)) for field in flow.parser_facts.restored),
             deciding=_grouped(deciders, self._by_headers),
             groups=_grouped((value for value in values if value.term not in deciding), conditions),
@@ -206,8 +206,10 @@ class Planner:
         return replace(
             layout,
             choices=tuple(dict.fromkeys(filter(None, choices))),
-            rooms=tuple(Room(when, _first(slots, layout.string_bits)) for when, slots in free.items()),
-            matched=Room(conditions.may_hold(frozenset({matched.valid})), matched.slots) if matched else None,
+            rooms=tuple(FreeSlots(when, _first(slots, layout.string_bits)) for when, slots in free.items()),
+            matched=FreeSlots(conditions.may_hold(frozenset({matched.valid})), matched.slots)
+            if matched
+            else None,
         )
 
     def _free(self, conditions: Conditions) -> dict[Condition, list[Slot]]:
@@ -234,11 +236,11 @@ class Planner:
                 )
         return free
 
-    def _measured(self, layout: Layout) -> Layout:
+    def _measured(self, layout: CutLayout) -> CutLayout:
         excess_bits, packet = most_excess(_weights(layout))
         return replace(layout, excess_bits=excess_bits, worst_packet=packet)
 
-    def _with_overflow(self, layout: Layout) -> Layout:
+    def _with_overflow(self, layout: CutLayout) -> CutLayout:
         """Move the bits that do not fit the head into overflow headers, in packets that grow by as much."""
         excess_bits, packet = most_excess(_weights(layout), self._flow.departure.growth, layout.excess_bits)
         overflow_bytes = -(-(layout.excess_bits - excess_bits) // 8)
@@ -251,16 +253,16 @@ def _headers_needed(deciders: Iterable[Coding]) -> dict[Term, Facts]:
     return {value.term: value.cases[0] for value in deciders}
 
 
-def _grouped(values: Iterable[Coding], conditions: Conditions) -> tuple[Group, ...]:
+def _grouped(values: Iterable[Coding], conditions: Conditions) -> tuple[ValueGroup, ...]:
     """A value is sent where it may be needed, and may be other than 0."""
     groups: dict[Condition, list[Coding]] = {ALWAYS: []}
     for value in values:
         when = conditions.one_may_hold([care | value.term.support for care in value.cases])
         groups.setdefault(when, []).append(value)
-    return tuple(Group(when, tuple(members)) for when, members in groups.items() if members)
+    return tuple(ValueGroup(when, tuple(members)) for when, members in groups.items() if members)
 
 
-def _shorter(preferred: Layout, other: Layout) -> Layout:
+def _shorter(preferred: CutLayout, other: CutLayout) -> CutLayout:
     return other if other.bytes < preferred.bytes else preferred
 
 
@@ -270,7 +272,7 @@ def _can_decide(value: Coding) -> bool:
     return bool(is_whole) and 0 < value.bits <= _WIDEST_DECIDER_BITS
 
 
-def _weights(layout: Layout) -> dict[Condition, int]:
+def _weights(layout: CutLayout) -> dict[Condition, int]:
     """The bits that each condition adds to a packet's excess."""
     weights: Counter[Condition] = Counter()
     for group in (*layout.deciding, *layout.groups):

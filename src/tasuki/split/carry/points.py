@@ -18,9 +18,9 @@ from tasuki.split.carry.slots import Frame
 from tasuki.split.dataflow import (
     NO_FACTS,
     Dataflow,
-    Demand,
     Facts,
     Term,
+    UseTracker,
     in_order,
     needed_operands,
     validity_facts,
@@ -53,7 +53,7 @@ class Points:
 def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     frame = Frame(flow, in_place="park" in passes)
     uses = [unit.uses for unit in flow.units] + [(*flow.departure.uses(), *frame.kept())]
-    demand = Demand(use for some in uses for use in some)
+    demand = UseTracker(use for some in uses for use in some)
     needed = {term: needed_operands(demand.uses[term]) for term in in_order(demand.uses)}
     users = Counter(chain(*({use.term for use in some} for some in uses), *map(set, needed.values())))
     recomputes, narrows = "recompute" in passes, "narrow" in passes
@@ -89,7 +89,7 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     return Points(frame, flags, codings, inputs, partial, facts)
 
 
-def _partial_terms(needed: _NeededOperands, demand: Demand) -> set[Term]:
+def _partial_terms(needed: _NeededOperands, demand: UseTracker) -> set[Term]:
     """The terms that need more than the program does, to be right in all packets that have their headers.
 
     They would need an arm of a selection that the program never takes, and which may have been pruned.
@@ -130,7 +130,7 @@ def _interim_terms(needed: _NeededOperands, users: Counter[Term]) -> set[Term]:
     return interim
 
 
-def _flags(facts: list[Term], demand: Demand, partial: set[Term]) -> Iterator[tuple[Term, Coding]]:
+def _flags(facts: list[Term], demand: UseTracker, partial: set[Term]) -> Iterator[tuple[Term, Coding]]:
     """Tables yield only what the program reads, so a fact that it never uses cannot be had."""
     for fact in facts:
         if fact.origins and fact.portable and fact in demand.uses and fact not in partial:

@@ -16,10 +16,10 @@ from tasuki import p4
 from tasuki.split import search
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.points import Points
-from tasuki.split.carry.samples import Samples, as_set
+from tasuki.split.carry.samples import PacketSamples, as_set
 from tasuki.split.carry.slots import best_matched, free_bits
-from tasuki.split.carry.witness import Witness
-from tasuki.split.dataflow import Dataflow, Demand, Facts, Term, Use
+from tasuki.split.carry.witness import WorstPacket
+from tasuki.split.dataflow import Dataflow, Facts, Term, TermUse, UseTracker
 from tasuki.split.naming import unnumbered
 from tasuki.split.result import Pass
 
@@ -35,25 +35,25 @@ class Pricing:
         passes: Collection[Pass],
         points: Points,
         writer: Mapping[Term, int],
-        reads: Sequence[Mapping[Term, Use]],
+        reads: Sequence[Mapping[Term, TermUse]],
     ) -> None:
         self._flow, self._passes, self._points, self._writer = flow, passes, points, writer
         self._output = len(reads) - 1
-        self._wanted: dict[Term, dict[int, Use]] = defaultdict(dict)
+        self._wanted: dict[Term, dict[int, TermUse]] = defaultdict(dict)
         for reader, uses in enumerate(reads):
             parsed = [use for term, use in uses.items() if term.kind == "parsed"]
-            occupied = Demand(chain(*map(points.frame.occupied, parsed))).uses if parsed else {}
+            occupied = UseTracker(chain(*map(points.frame.occupied, parsed))).uses if parsed else {}
             for term, use in {**uses, **occupied}.items():
                 if term in points.codings or term in occupied:
                     self._wanted[term][reader] = use
-        self._samples = Samples(flow, points.facts_about_headers)
+        self._samples = PacketSamples(flow, points.facts_about_headers)
         self._where = cache(self._samples.where)
         self._where_decided = cache(self._where_decided_by)
-        self._witnesses: list[Witness] = []
+        self._witnesses: list[WorstPacket] = []
         self._always_sent: dict[Term, int] = defaultdict(int)
         self._never_free: dict[p4.Field, int] = defaultdict(int)
 
-    def learn(self, witnesses: Sequence[Witness]) -> None:
+    def learn(self, witnesses: Sequence[WorstPacket]) -> None:
         """Add these packets to the samples, with all that a link sent in them, needed or not."""
         self._samples.add([witness.packet for witness in witnesses])
         self._where.cache_clear()
@@ -104,7 +104,7 @@ class Pricing:
                 samples = as_set(doubted_bytes >> power & 1 == 1)
                 yield search.Value("the growth in egress", 8 << power, (), deciders, samples)
 
-    def _needed(self, use: Use) -> int:
+    def _needed(self, use: TermUse) -> int:
         """A link cannot go by what tables decide after the value has been made."""
         term = use.term
         decided = self._where_decided(use.care, term.origins.bit_length())

@@ -46,7 +46,7 @@ _Column = NDArray[np.int64]
 """A term's value in each sample. A narrow term's values are single bytes, which is many times faster."""
 
 
-class Samples:
+class PacketSamples:
     """A set of samples is an integer with a bit for each. `added` has the set for each packet of `add`."""
 
     def __init__(self, flow: Dataflow, facts: Sequence[Term]) -> None:

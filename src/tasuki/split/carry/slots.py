@@ -13,7 +13,7 @@ from functools import cached_property
 from tasuki import p4
 from tasuki.records import Record
 from tasuki.split.carry.coding import Coding
-from tasuki.split.dataflow import Dataflow, Demand, Term, Use
+from tasuki.split.dataflow import Dataflow, Term, TermUse, UseTracker
 from tasuki.split.parsing import SWITCH_HEADERS, Choice
 
 _LEAST_GAIN = 4
@@ -73,9 +73,9 @@ class Frame:
         if field.name == p4.VALID:
             return not flow.program.headers[field.header].metadata
         is_edited = field.header in flow.wire.edited and not flow.program.headers[field.header].metadata
-        return _is_plain(field, flow) and not is_edited and not any(self.occupied(Use(parsed)))
+        return _is_plain(field, flow) and not is_edited and not any(self.occupied(TermUse(parsed)))
 
-    def occupied(self, use: Use) -> Iterator[Use]:
+    def occupied(self, use: TermUse) -> Iterator[TermUse]:
         """The uses of overwritable fields that a use of a parsed value comes to."""
         field = use.term.source
         if use.term.kind != "parsed" or field is None:
@@ -85,9 +85,9 @@ class Frame:
         for source in self._flow.parser_facts.sources.get(field, ()):
             if source in self._is_overwritable:
                 parsed = self._flow.parsed[source]
-                yield Use(parsed, parsed.ones, use.care)
+                yield TermUse(parsed, parsed.ones, use.care)
 
-    def kept(self) -> list[Use]:
+    def kept(self) -> list[TermUse]:
         """The fields that leave as the parser gave them, and that need an overwritable one for it."""
         return [use for use in self._flow.departure.kept.values() if any(self.occupied(use))]
 
@@ -125,7 +125,9 @@ def _rewritten_steering(flow: Dataflow) -> dict[p4.Field, Choice]:
         if (leaving := flow.departure.fields.get(field)) and flow.wire.homes.get(
             field.header
         ) == field.header:
-            results = (use for use in Demand([leaving], _is_fact).uses.values() if use.term.kind == "result")
+            results = (
+                use for use in UseTracker([leaving], _is_fact).uses.values() if use.term.kind == "result"
+            )
             if any(
                 use.bits.bit_count() >= _LEAST_GAIN * choice.bits and not use.term.choices for use in results
             ):

@@ -5,13 +5,13 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.split.carry.conditions import Condition, gates_of
-from tasuki.split.carry.layout import Layout
+from tasuki.split.carry.layout import CutLayout
 from tasuki.split.carry.worst_case import Packet
 from tasuki.split.dataflow import Term
 
 
 @dataclass(frozen=True, slots=True)
-class Witness:
+class WorstPacket:
     """A cut's worst packet, with the points that are `sent` in it and the fields that are `free`.
 
     A link cannot test all that the program does, so it sends more than the packet needs, and has less room.
@@ -22,7 +22,7 @@ class Witness:
     free: frozenset[p4.Field]
 
 
-def witness_of(layout: Layout) -> Witness:
+def witness_of(layout: CutLayout) -> WorstPacket:
     """Work out what the link does with the layout's worst packet."""
     groups = (*layout.deciding, *layout.groups)
     conditions = [group.when for group in groups] + [room.when for room in layout.rooms]
@@ -32,7 +32,7 @@ def witness_of(layout: Layout) -> Witness:
         if holds[group.when]:
             sent.update(value.term for value in group.values)
     free = {slot.field for room in layout.rooms if holds[room.when] for slot in room.slots}
-    return Witness(layout.worst_packet, frozenset(sent), frozenset(free))
+    return WorstPacket(layout.worst_packet, frozenset(sent), frozenset(free))
 
 
 def _evaluated(conditions: Collection[Condition], packet: Packet) -> Mapping[Condition, bool]:

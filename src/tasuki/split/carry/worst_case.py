@@ -38,10 +38,10 @@ def most_excess(
     ceiling = sum(weight for weight in weights.values() if weight > 0) if at_most is None else at_most
     if not ceiling or (len(weights) == 1 and not growth):
         return Excess(ceiling, {})
-    return _Model(weights, growth).maximum(ceiling)
+    return _WorstCaseModel(weights, growth).maximum(ceiling)
 
 
-class _Model:
+class _WorstCaseModel:
     def __init__(self, weights: Mapping[Condition, int], growth: Sequence[Growth]) -> None:
         self._clauses = Clauses()
         self._equalities: dict[Term, dict[int, Literal]] = defaultdict(dict)

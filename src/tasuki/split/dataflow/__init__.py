@@ -1,9 +1,18 @@
 """Turns a program into data flow, in which only true dependencies are left. Start at `terms.py`."""
 
 from tasuki.split.dataflow.actions import EXITED
-from tasuki.split.dataflow.demand import Demand, needed_operands, operand_uses
+from tasuki.split.dataflow.demand import UseTracker, needed_operands, operand_uses
 from tasuki.split.dataflow.lowering import lower
-from tasuki.split.dataflow.model import Dataflow, Departure, Digest, Growth, HashInput, Step, Unit, Use
+from tasuki.split.dataflow.model import (
+    Dataflow,
+    FinalChanges,
+    Growth,
+    HashInput,
+    HashTerm,
+    TableStep,
+    TermUse,
+    Unit,
+)
 from tasuki.split.dataflow.parsed import REMEMBERED
 from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, all_bits, clash, in_order, validity_facts
 
@@ -12,16 +21,16 @@ __all__ = [
     "NO_FACTS",
     "REMEMBERED",
     "Dataflow",
-    "Demand",
-    "Departure",
-    "Digest",
     "Facts",
+    "FinalChanges",
     "Growth",
     "HashInput",
-    "Step",
+    "HashTerm",
+    "TableStep",
     "Term",
+    "TermUse",
     "Unit",
-    "Use",
+    "UseTracker",
     "all_bits",
     "clash",
     "in_order",

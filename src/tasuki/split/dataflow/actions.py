@@ -13,7 +13,7 @@ from itertools import repeat
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
-from tasuki.split.dataflow.model import Digest, HashInput, Step
+from tasuki.split.dataflow.model import HashInput, HashTerm, TableStep
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, Terms, all_bits, assuming
 
@@ -26,7 +26,7 @@ _LARGEST_INLINE_SIZE = 48
 
 
 @dataclass(slots=True)
-class Ledger:
+class SummedEffects:
     """Statements whose effects are summed at the end. Each records its effect in its own pseudo-field.
 
     A pseudo-field in `resized` holds the bytes by which egress's packet_length grows (1) or shrinks (-1).
@@ -137,12 +137,12 @@ class Fields:
         value = self.terms.select(self.is_valid(key.field.header), content, self.terms.false)
         return assuming(value, self.facts)
 
-    def digest(self, calculation: p4.Calculation, ledger: Ledger) -> Digest:
+    def digest(self, calculation: p4.Calculation, ledger: SummedEffects) -> HashTerm:
         if calculation.with_payload and any(self.read(ran).ones for ran in ledger.truncated):
             raise UnsupportedError("A program that hashes the payload after truncating it cannot be split")
         fields = [part for part in calculation.inputs if isinstance(part, p4.Field)]
         inputs = tuple(HashInput(f, self.read(f), self.is_valid(f.header)) for f in fields)
-        return Digest(calculation, inputs)
+        return HashTerm(calculation, inputs)
 
 
 class ActionRun(Fields):
@@ -160,14 +160,16 @@ class ActionRun(Fields):
         "written",
     )
 
-    def __init__(self, at: Fields, results: Results, ledger: Ledger, arguments: Sequence[Term]) -> None:
+    def __init__(
+        self, at: Fields, results: Results, ledger: SummedEffects, arguments: Sequence[Term]
+    ) -> None:
         Fields.__init__(self, at.program, at.terms, at._parsed, at._written, at.facts)
         self._results, self._ledger, self._arguments = results, ledger, arguments
         self._writes: dict[p4.Field, int] = {}
         self._settled: dict[Term, Term] = {}
         self._sizes: dict[Term, int] = {}
         self.changes: Changes = {}
-        self.steps: list[Step] = []
+        self.steps: list[TableStep] = []
         self.written: set[Term] = set()
 
     def read(self, of: p4.Field) -> Term:
@@ -189,9 +191,9 @@ class ActionRun(Fields):
                 case p4.Truncate(length):
                     self._truncate(self.terms.mask(self._value(length), all_bits(64)))
                 case p4.WriteRegister() | p4.Count():
-                    self.steps.append(Step(statement, self._operands(statement)))
+                    self.steps.append(TableStep(statement, self._operands(statement)))
                 case p4.Learn(fields=fields):
-                    self.steps.append(Step(statement, tuple(map(self._value, fields))))
+                    self.steps.append(TableStep(statement, tuple(map(self._value, fields))))
                 case p4.Hash():
                     self._hash(statement)
                 case p4.Random() | p4.ReadRegister() | p4.Meter():
@@ -277,7 +279,7 @@ class ActionRun(Fields):
             return self.terms.apply("|", value.operands[0], self._settle(target, value.operands[1]))
         if value not in self._settled:
             result = self._result(target, value.ones)
-            self.steps.append(Step(p4.Assign(target, p4.Const(0)), (value,), result))
+            self.steps.append(TableStep(p4.Assign(target, p4.Const(0)), (value,), result))
             self._settled[value] = self.terms.mask(result, value.ones)
         return self._settled[value]
 
@@ -294,7 +296,9 @@ class ActionRun(Fields):
         bounded = size.kind == "const" and size.value >= 0 and base.ones != UNBOUNDED
         ones = all_bits((base.ones + max(size.value, 1) - 1).bit_length() if bounded else 64)
         self._yield(
-            Step(statement, (base, size), digest=self.digest(statement.calculation, self._ledger)), ones, None
+            TableStep(statement, (base, size), digest=self.digest(statement.calculation, self._ledger)),
+            ones,
+            None,
         )
 
     def _draw(self, statement: p4.Random | p4.ReadRegister | p4.Meter) -> None:
@@ -313,9 +317,9 @@ class ActionRun(Fields):
             array = self.program.arrays[statement.array]
             ones = all_bits(array.bits or 2)
             writes = 0 <= operands[0].ones < array.size
-        self._yield(Step(statement, operands), ones, None if writes else self.seen(statement.target))
+        self._yield(TableStep(statement, operands), ones, None if writes else self.seen(statement.target))
 
-    def _yield(self, step: Step, ones: int, kept: Term | None) -> None:
+    def _yield(self, step: TableStep, ones: int, kept: Term | None) -> None:
         """Adds a step that yields `ones` for its statement's target, unless it leaves it as `kept`."""
         (target,) = p4.writes(step.statement, self.program)
         kind = self.program.type_of(target)
@@ -328,13 +332,13 @@ class ActionRun(Fields):
             result = self._preset(target, ones, untouched)
             value = self._stored(target, result)
             value = terms.select(terms.among(result, [untouched.value]), kept, value) if kept else value
-        self.steps.append(Step(step.statement, step.operands, result, step.digest))
+        self.steps.append(TableStep(step.statement, step.operands, result, step.digest))
         self.write(target, self._settle(target, value))
 
     def _preset(self, target: p4.Field, ones: int, value: Term) -> Term:
         result = self._result(target, ones | value.ones)
         if value is not self.terms.false:
-            self.steps.append(Step(p4.Assign(target, p4.Const(0)), (value,), result))
+            self.steps.append(TableStep(p4.Assign(target, p4.Const(0)), (value,), result))
         return result
 
     def _branch(self, statement: p4.If) -> None:
@@ -349,7 +353,7 @@ class ActionRun(Fields):
         self.changes, self.steps, self._settled = changes, steps, settled
         (then, then_steps), (otherwise, otherwise_steps) = arms
         if then_steps or otherwise_steps:
-            steps.append(Step(statement, (fact,), then=then_steps, otherwise=otherwise_steps))
+            steps.append(TableStep(statement, (fact,), then=then_steps, otherwise=otherwise_steps))
         for target in {**then, **otherwise}:
             old = self.read(target)
             chosen = self.terms.select(fact, then.get(target, old), otherwise.get(target, old))

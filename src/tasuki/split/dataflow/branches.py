@@ -19,7 +19,7 @@ class Branches:
     way from it does. `trunks` has the trunk of each long branch, from its fork to its join.
     """
 
-    def __init__(self, pipeline: p4.Pipeline) -> None:
+    def __init__(self, pipeline: p4.ControlFlow) -> None:
         self._arrange(list(p4.in_program_order(pipeline.start, pipeline.nodes).values()))
         if not all(map(is_, reordered := self._with_long_arms_last(), self.nodes)):
             self._arrange(reordered)

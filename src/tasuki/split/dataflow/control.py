@@ -11,12 +11,12 @@ from itertools import chain, compress, filterfalse, repeat
 from operator import is_not
 
 from tasuki import p4
-from tasuki.split.dataflow.actions import EXITED, Fields, Ledger
+from tasuki.split.dataflow.actions import EXITED, Fields, SummedEffects
 from tasuki.split.dataflow.branches import Branches
 from tasuki.split.dataflow.model import Unit
 from tasuki.split.dataflow.moves import Moves
 from tasuki.split.dataflow.parsed import Parsed
-from tasuki.split.dataflow.slices import Slices
+from tasuki.split.dataflow.slices import FieldSlices
 from tasuki.split.dataflow.tables import apply_table
 from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, Terms, assuming
 
@@ -32,9 +32,9 @@ class Lowering:
     program: p4.Program
     terms: Terms
     parsed: Parsed
-    ledger: Ledger
+    ledger: SummedEffects
     moves: Moves
-    slices: Slices
+    slices: FieldSlices
     units: list[Unit]
     validities: dict[Term, None]
 
@@ -42,7 +42,7 @@ class Lowering:
         return Fields(self.program, self.terms, self.parsed, written, facts)
 
 
-def walk(pipeline: p4.Pipeline, written: Written, lowering: Lowering, *, in_egress: bool) -> Written:
+def walk(pipeline: p4.ControlFlow, written: Written, lowering: Lowering, *, in_egress: bool) -> Written:
     """The fields at the pipeline's end, given those at its start."""
     graph = Branches(pipeline)
     return _Walk(graph, lowering, in_egress).run(written) if graph.nodes else written

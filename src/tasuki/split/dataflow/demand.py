@@ -3,13 +3,13 @@
 import heapq
 from collections.abc import Callable, Container, Iterable
 
-from tasuki.split.dataflow.model import Use
+from tasuki.split.dataflow.model import TermUse
 from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, all_bits, plain_shift, shifted
 
 _MOST_CASES = 6
 
 
-class Demand:
+class UseTracker:
     """Follows uses down to the leaves, or to the terms for which `stops_at` is true.
 
     A term that is absent from `uses` can be taken as 0, and so can a term's other bits, and its value in the
@@ -22,11 +22,11 @@ class Demand:
 
     def __init__(
         self,
-        uses: Iterable[Use] = (),
+        uses: Iterable[TermUse] = (),
         stops_at: Callable[[Term], bool] | None = None,
         within: Container[Term] | None = None,
     ) -> None:
-        self.uses: dict[Term, Use] = {}
+        self.uses: dict[Term, TermUse] = {}
         self._cares: dict[Term, dict[Facts, None]] = {}
         self._stops_at, self._within = stops_at, within
         self._pending: list[int] = []  # a heap of the negated indices of the queued terms
@@ -49,7 +49,7 @@ class Demand:
                 break
         return tuple(cases) if len(cases) <= _MOST_CASES else (self.uses[term].care,)
 
-    def add(self, uses: Iterable[Use]) -> None:
+    def add(self, uses: Iterable[TermUse]) -> None:
         for use in uses:
             self.want(use.term, use.bits, use.care)
 
@@ -78,13 +78,13 @@ class Demand:
             else:
                 care = old.care
             bits |= old.bits
-        self.uses[term] = Use(term, bits, care)
+        self.uses[term] = TermUse(term, bits, care)
         if term.operands and term.index not in self._queued and not (self._stops_at and self._stops_at(term)):
             self._queued[term.index] = term
             heapq.heappush(self._pending, -term.index)
 
 
-def needed_operands(use: Use) -> tuple[Term, ...]:
+def needed_operands(use: TermUse) -> tuple[Term, ...]:
     """The term's operands, less any arm of a selection that is never taken where the term is wanted."""
     term, care = use.term, use.care
     if term.kind != "?":
@@ -96,9 +96,9 @@ def needed_operands(use: Use) -> tuple[Term, ...]:
     return fact, *[arm for arm, is_ruled_out in arms if arm.kind == "const" or not is_ruled_out]
 
 
-def operand_uses(use: Use) -> list[Use]:
-    uses: list[Use] = []
-    _want_operands(use, lambda term, bits, care: uses.append(Use(term, bits, care)))
+def operand_uses(use: TermUse) -> list[TermUse]:
+    uses: list[TermUse] = []
+    _want_operands(use, lambda term, bits, care: uses.append(TermUse(term, bits, care)))
     return uses
 
 
@@ -107,7 +107,7 @@ def _adding(care: Facts, facts: Facts) -> Facts:
     return facts if care <= facts else care if facts <= care else care | facts
 
 
-def _want_operands(use: Use, want: Callable[[Term, int, Facts], None]) -> None:
+def _want_operands(use: TermUse, want: Callable[[Term, int, Facts], None]) -> None:
     """Call `want` with each operand that the use needs, its bits, and the packets that it is needed in."""
     bits, care, kind, operands = use.bits, use.care, use.term.kind, use.term.operands
     first, last = operands[0], operands[-1]

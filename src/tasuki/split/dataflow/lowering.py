@@ -7,13 +7,13 @@ from dataclasses import replace
 from msgspec import structs
 
 from tasuki import p4
-from tasuki.split.dataflow.actions import EXITED, Fields, Ledger, Results
+from tasuki.split.dataflow.actions import EXITED, Fields, Results, SummedEffects
 from tasuki.split.dataflow.control import Lowering, Written, walk
-from tasuki.split.dataflow.model import Dataflow, Departure, Growth, Step, Unit, Use
+from tasuki.split.dataflow.model import Dataflow, FinalChanges, Growth, TableStep, TermUse, Unit
 from tasuki.split.dataflow.moves import Moves
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
-from tasuki.split.dataflow.slices import Slices
+from tasuki.split.dataflow.slices import FieldSlices
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
 from tasuki.split.naming import with_stable_names, with_stable_parser_locals
 from tasuki.split.parsing import (
@@ -37,8 +37,8 @@ def lower(program: p4.Program) -> Dataflow:
     wire, terms = wire_format(program), Terms()
     facts = parser_facts(program, wire)
     parsed = Parsed(program, wire, facts, terms)
-    ledger = Ledger({} if measures else None)
-    lowering = Lowering(program, terms, parsed, ledger, Moves(terms), Slices(program, terms), [], {})
+    ledger = SummedEffects({} if measures else None)
+    lowering = Lowering(program, terms, parsed, ledger, Moves(terms), FieldSlices(program, terms), [], {})
 
     clock = program.intrinsic(p4.ARRIVAL_TIME)
     written = (
@@ -132,7 +132,7 @@ def _computed(lowering: Lowering, field: p4.Field, value: Term, *, in_egress: bo
     _add_unit(
         lowering,
         name,
-        [Step(p4.Assign(field, p4.Const(0)), (value,), result)],
+        [TableStep(p4.Assign(field, p4.Const(0)), (value,), result)],
         (result,),
         in_egress=in_egress,
     )
@@ -142,7 +142,7 @@ def _computed(lowering: Lowering, field: p4.Field, value: Term, *, in_egress: bo
 def _truncate(lowering: Lowering, at: Fields) -> None:
     """The frame must stay whole until the last segment, so one table there does all truncation."""
     steps = [
-        Step(p4.If(ran, ()), (at.read(ran),), then=(Step(p4.Truncate(length), (at.read(length),)),))
+        TableStep(p4.If(ran, ()), (at.read(ran),), then=(TableStep(p4.Truncate(length), (at.read(length),)),))
         for ran, length in lowering.ledger.truncated.items()
         if at.read(ran) is not at.terms.false
     ]
@@ -151,14 +151,19 @@ def _truncate(lowering: Lowering, at: Fields) -> None:
 
 
 def _add_unit(
-    lowering: Lowering, name: str, steps: Iterable[Step], results: tuple[Term, ...], *, in_egress: bool = True
+    lowering: Lowering,
+    name: str,
+    steps: Iterable[TableStep],
+    results: tuple[Term, ...],
+    *,
+    in_egress: bool = True,
 ) -> None:
     table = p4.Table(name, (), (p4.Action(name),), p4.Call(name), None, max_size=1, const_default=True)
     unit = Unit(len(lowering.units), table, in_egress, lowering.terms.true, {name: tuple(steps)}, results)
     lowering.units.append(unit)
 
 
-def _departure(queued: Fields, at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Departure:
+def _departure(queued: Fields, at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> FinalChanges:
     program = at.program
     updates = [checksum for checksum in program.checksums if checksum.update]
     tested = {field for checksum in updates for field in p4.fields_in(checksum.condition)}
@@ -178,17 +183,17 @@ def _departure(queued: Fields, at: Fields, parsed: Parsed, wire: WireFormat, por
         for field in own_fields:
             value = assuming(at.read(field), present.support)
             if field in tested:
-                fields[field] = Use(at.seen(field))
+                fields[field] = TermUse(at.seen(field))
             elif present is at.terms.false or not (field in summed or name in program.deparser):
                 continue
             elif field not in summed and recomputed.get(field) in (at.terms.true, *present.support):
-                fields[field] = Use(at.terms.false, care=present.support)
+                fields[field] = TermUse(at.terms.false, care=present.support)
             elif stays_as_parsed and value is parsed.initial(field):
-                kept[field] = Use(value, care=present.support)
+                kept[field] = TermUse(value, care=present.support)
             else:
-                fields[field] = Use(value, care=leaves)
+                fields[field] = TermUse(value, care=leaves)
     dropped = at.terms.among(at.read(p4.EGRESS_SPEC), [p4.DROP_PORT])
-    return Departure(port, dropped, valid, fields, kept, forwarded)
+    return FinalChanges(port, dropped, valid, fields, kept, forwarded)
 
 
 def _may_become_valid(header: str, earlier: Fields, later: Fields) -> bool:

@@ -15,7 +15,7 @@ _EFFECTS = _ARRAY_USES | {p4.Learn, p4.Truncate}
 _UNREPEATABLE = _ARRAY_USES | {p4.Random}
 
 
-class Use(Record, frozen=True):
+class TermUse(Record, frozen=True):
     """A reader's need for these `bits` of a term, in the packets in which all of `care` holds."""
 
     term: Term
@@ -31,27 +31,27 @@ class HashInput(NamedTuple):
     valid: Term
 
 
-class Digest(Record, frozen=True):
+class HashTerm(Record, frozen=True):
     """A `p4.Calculation` over terms."""
 
     calculation: p4.Calculation
     inputs: tuple[HashInput, ...]
 
-    def uses(self, care: Facts) -> Iterator[Use]:
+    def uses(self, care: Facts) -> Iterator[TermUse]:
         for _, value, valid in self.inputs:
-            yield Use(valid, care=care)
-            yield Use(value, care=care | valid.support)
+            yield TermUse(valid, care=care)
+            yield TermUse(value, care=care | valid.support)
 
 
-class Step(Record, frozen=True):
+class TableStep(Record, frozen=True):
     """A statement that must run inside its table. `statement` gives only its kind, and its array."""
 
     statement: p4.Statement
     operands: tuple[Term, ...]
     target: Term | None = None
-    digest: Digest | None = None
-    then: tuple["Step", ...] = ()
-    otherwise: tuple["Step", ...] = ()
+    digest: HashTerm | None = None
+    then: tuple["TableStep", ...] = ()
+    otherwise: tuple["TableStep", ...] = ()
 
 
 class Unit(Record, frozen=True):
@@ -66,17 +66,17 @@ class Unit(Record, frozen=True):
     table: p4.Table
     in_egress: bool
     guard: Term
-    bodies: Mapping[str, tuple[Step, ...]]
+    bodies: Mapping[str, tuple[TableStep, ...]]
     results: tuple[Term, ...]
     keys: tuple[Term, ...] = ()
-    selector: Digest | None = None
+    selector: HashTerm | None = None
     branch: Term | None = None
     branch_codes: Mapping[str, int] | None = None
     meter: tuple[Term, Term] | None = None
-    uses: tuple[Use, ...] = ()
+    uses: tuple[TermUse, ...] = ()
 
     @property
-    def steps(self) -> list[Step]:
+    def steps(self) -> list[TableStep]:
         steps = [step for body in self.bodies.values() for step in body]
         for step in steps:  # The list grows as it is read.
             steps += step.then + step.otherwise
@@ -146,7 +146,7 @@ class Growth:
 
 
 @dataclass(frozen=True, slots=True)
-class Departure:
+class FinalChanges:
     """What the last segment must do to the packet as it arrived.
 
     `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed, and the
@@ -158,14 +158,14 @@ class Departure:
     port: Term
     dropped_in_egress: Term
     valid: Mapping[str, Term]
-    fields: Mapping[p4.Field, Use]
-    kept: Mapping[p4.Field, Use]
+    fields: Mapping[p4.Field, TermUse]
+    kept: Mapping[p4.Field, TermUse]
     forwarded: Term
     growth: tuple[Growth, ...] = ()
 
-    def uses(self) -> list[Use]:
+    def uses(self) -> list[TermUse]:
         verdicts = (self.port, self.forwarded, self.dropped_in_egress, *self.valid.values())
-        return [*map(Use, verdicts), *self.fields.values()]
+        return [*map(TermUse, verdicts), *self.fields.values()]
 
 
 @dataclass(frozen=True, slots=True)
@@ -182,5 +182,5 @@ class Dataflow:
     terms: Terms
     parsed: Parsed
     units: tuple[Unit, ...]
-    departure: Departure
+    departure: FinalChanges
     validities: tuple[Term, ...]

@@ -6,14 +6,14 @@ from itertools import repeat
 from msgspec.structs import replace
 
 from tasuki import p4
-from tasuki.split.dataflow.demand import Demand
-from tasuki.split.dataflow.model import Departure, Step, Unit, Use
+from tasuki.split.dataflow.demand import UseTracker
+from tasuki.split.dataflow.model import FinalChanges, TableStep, TermUse, Unit
 from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms, validity_facts
 
 
-def prune(units: Sequence[Unit], departure: Departure, terms: Terms) -> tuple[Unit, ...]:
+def prune(units: Sequence[Unit], departure: FinalChanges, terms: Terms) -> tuple[Unit, ...]:
     """A table with a key stays even where nothing reads it, but then it reads nothing either."""
-    demand = Demand(departure.uses())
+    demand = UseTracker(departure.uses())
     kept = []
     for unit in reversed(units):
         pruned = _Pruner(unit, demand).unit()
@@ -32,10 +32,10 @@ def _with_headers(care: Facts, facts: Facts) -> Facts:
 
 
 class _Pruner:
-    def __init__(self, unit: Unit, demand: Demand) -> None:
+    def __init__(self, unit: Unit, demand: UseTracker) -> None:
         self._unit, self._demand = unit, demand
         self._first = min([result.index for result in unit.results], default=None)
-        self._uses: list[Use] = []
+        self._uses: list[TermUse] = []
 
     def unit(self) -> Unit:
         unit, care = self._unit, self._unit.guard.support
@@ -49,12 +49,12 @@ class _Pruner:
             masks = [UNBOUNDED if key.mask is None else key.mask for key in unit.table.keys]
             wanted_in = NO_FACTS if pruned.has_effects else self._headers_needed_for(results)
             care = _with_headers(care, wanted_in)
-            self._note([Use(unit.guard, care=wanted_in)])
-            self._note(map(Use, unit.keys, masks, repeat(care)))
+            self._note([TermUse(unit.guard, care=wanted_in)])
+            self._note(map(TermUse, unit.keys, masks, repeat(care)))
             if unit.selector:
                 self._note(unit.selector.uses(care))
             if unit.meter:
-                self._note([Use(unit.meter[1], self._demand.bits(unit.meter[0]), care)])
+                self._note([TermUse(unit.meter[1], self._demand.bits(unit.meter[0]), care)])
         return replace(pruned, uses=tuple(dict.fromkeys(self._uses)))
 
     def _headers_needed_for(self, results: Iterable[Term]) -> Facts:
@@ -65,7 +65,7 @@ class _Pruner:
         """
         return validity_facts(frozenset.intersection(*[self._demand.uses[r].care for r in results]))
 
-    def _note(self, uses: Iterable[Use]) -> None:
+    def _note(self, uses: Iterable[TermUse]) -> None:
         for use in uses:
             if use.term.kind != "const":
                 self._uses.append(use)
@@ -73,13 +73,13 @@ class _Pruner:
         if self._first is not None:
             self._demand.settle(down_to=self._first)
 
-    def _steps(self, steps: Sequence[Step], care: Facts) -> tuple[Step, ...]:
+    def _steps(self, steps: Sequence[TableStep], care: Facts) -> tuple[TableStep, ...]:
         kept = []
         for step in reversed(steps):
             use = self._demand.uses.get(step.target) if step.target else None
             if type(step.statement) is p4.Assign:
                 if use:
-                    self._note([Use(step.operands[0], use.bits, _with_headers(care, use.care))])
+                    self._note([TermUse(step.operands[0], use.bits, _with_headers(care, use.care))])
                     kept.append(step)
                 continue
             if isinstance(step.statement, p4.If):
@@ -90,7 +90,7 @@ class _Pruner:
             elif not use and isinstance(step.statement, (p4.Hash, p4.Random)):
                 continue
             own_care = _with_headers(care, use.care) if use and isinstance(step.statement, p4.Hash) else care
-            self._note([Use(operand, UNBOUNDED, own_care) for operand in step.operands])
+            self._note([TermUse(operand, UNBOUNDED, own_care) for operand in step.operands])
             if step.digest:
                 self._note(step.digest.uses(own_care))
             kept.append(step)

@@ -15,7 +15,7 @@ _LEAST_SLICED_BITS = 64
 _MOST_PARTS = 4
 
 
-class Slices:
+class FieldSlices:
     """Fields of one name and width have the same parts, since a tunnel copies them to one another."""
 
     def __init__(self, program: p4.Program, terms: Terms) -> None:

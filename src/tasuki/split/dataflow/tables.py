@@ -6,14 +6,14 @@ from msgspec import structs
 
 from tasuki import p4
 from tasuki.records import Record
-from tasuki.split.dataflow.actions import EXITED, ActionRun, Fields, Ledger, Results
-from tasuki.split.dataflow.model import Step, Unit
+from tasuki.split.dataflow.actions import EXITED, ActionRun, Fields, Results, SummedEffects
+from tasuki.split.dataflow.model import TableStep, Unit
 from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits
 
 _Outcome = tuple[frozenset[tuple[p4.Field, Term]], str | None]
 
 
-class Applied(Record, frozen=True):
+class AppliedTable(Record, frozen=True):
     """For a packet that reaches the table: what it changes, and where it goes next.
 
     Of `branches`, the first whose fact holds is taken. A table that is all glue has no unit.
@@ -25,8 +25,8 @@ class Applied(Record, frozen=True):
 
 
 def apply_table(
-    table: p4.Table, at: Fields, ledger: Ledger, *, number: int, guard: Term, in_egress: bool
-) -> Applied:
+    table: p4.Table, at: Fields, ledger: SummedEffects, *, number: int, guard: Term, in_egress: bool
+) -> AppliedTable:
     """Runs the actions again until no result has had to widen. Widths only grow, so that ends."""
     ones: dict[tuple[p4.Field, int], int] = {}
     while True:
@@ -39,7 +39,7 @@ def apply_table(
 class _Applying:
     """Actions that do the same share an *outcome*, and the table yields the outcome's number."""
 
-    def __init__(self, table: p4.Table, at: Fields, ledger: Ledger, results: Results) -> None:
+    def __init__(self, table: p4.Table, at: Fields, ledger: SummedEffects, results: Results) -> None:
         self._at, self._terms, self._results, self._ledger = at, at.terms, results, ledger
         arguments = None
         if not table.keys and table.default and table.const_default and not p4.arrays(table):
@@ -70,7 +70,7 @@ class _Applying:
             for i, parameter in enumerate(action.parameters)
         ]
 
-    def finish(self, guard: Term, in_egress: bool) -> Applied:
+    def finish(self, guard: Term, in_egress: bool) -> AppliedTable:
         table, terms = self._table, self._terms
         outcomes, codes = self._outcomes()
         outcome = self._new_result("action", len(outcomes) - 1) if len(outcomes) > 1 else None
@@ -90,10 +90,10 @@ class _Applying:
         if outcome and not branch_codes:
             for name in (name for name in bodies if codes[name]):
                 note = p4.Assign(EXITED, p4.Const(codes[name]))
-                bodies[name] += (Step(note, (terms.const(codes[name]),), outcome),)
+                bodies[name] += (TableStep(note, (terms.const(codes[name]),), outcome),)
         results = tuple(self._results.made.values())
         if not (table.keys or results or any(bodies.values()) or table.direct_counter):
-            return Applied(None, changes, tuple(branches))
+            return AppliedTable(None, changes, tuple(branches))
         keys = tuple(map(self._at.key, table.keys))
         selector = self._at.digest(table.selector, self._ledger) if table.selector else None
         unit = Unit(
@@ -109,7 +109,7 @@ class _Applying:
             branch_codes,
             self._meter,
         )
-        return Applied(unit, changes, tuple(branches))
+        return AppliedTable(unit, changes, tuple(branches))
 
     def _new_result(self, name: str, ones: int) -> Term:
         return self._results.get(p4.Field(self._table.name, f"${name}"), 0, ones)

@@ -20,13 +20,13 @@ class When(Record, frozen=True):
     otherwise: Body = ()
 
 
-class Arithmetic(Record, frozen=True):
+class ArithmeticStep(Record, frozen=True):
     """A statement that is not glue, and so has a table to itself."""
 
     statement: p4.Statement
 
 
-class Apply(Record, frozen=True):
+class ApplyTable(Record, frozen=True):
     """Where `guard` holds: `before`, the table, and then the glue for its hit or for its action."""
 
     table: p4.Table
@@ -36,31 +36,31 @@ class Apply(Record, frozen=True):
     on_action: Mapping[str, Body] = {}
 
 
-class Group(Record, frozen=True):
+class GlueGroup(Record, frozen=True):
     """Glue that shares no table with its neighbours, since a table waits for all that it reads."""
 
     items: Sequence["Item"]
 
 
-Item = p4.Statement | When | Arithmetic | Apply | Group
+Item = p4.Statement | When | ArithmeticStep | ApplyTable | GlueGroup
 
 
-class Chain:
+class NodeChain:
     """Names the nodes that it makes by number, from the end of the last pipeline back."""
 
     def __init__(self) -> None:
         self._numbers = count()
         self._nodes: dict[str, p4.Node] = {}
 
-    def pipeline(self, items: Sequence[Item]) -> p4.Pipeline:
+    def pipeline(self, items: Sequence[Item]) -> p4.ControlFlow:
         self._nodes = {}
         start = self._run(items, None)
-        return p4.Pipeline(start, dict(reversed(self._nodes.items())))
+        return p4.ControlFlow(start, dict(reversed(self._nodes.items())))
 
     def _run(self, items: Sequence[Item], following: str | None) -> str | None:
         glue: list[p4.Statement] = []
         for item in reversed(items):
-            if not isinstance(item, (When, Arithmetic, Apply, Group)):
+            if not isinstance(item, (When, ArithmeticStep, ApplyTable, GlueGroup)):
                 glue.append(item)
                 continue
             following, glue = self._table(tuple(reversed(glue)), following), []
@@ -69,15 +69,15 @@ class Chain:
                     following = self._branch(
                         condition, self._table(then, following), self._table(otherwise, following)
                     )
-                case Arithmetic(statement):
+                case ArithmeticStep(statement):
                     following = self._table((statement,), following, "sum")
-                case Apply():
+                case ApplyTable():
                     following = self._branch(item.guard, self._apply(item, following), following)
-                case Group(members):
+                case GlueGroup(members):
                     following = self._run(members, following)
         return self._table(tuple(reversed(glue)), following)
 
-    def _apply(self, apply: Apply, following: str | None) -> str | None:
+    def _apply(self, apply: ApplyTable, following: str | None) -> str | None:
         onward: str | p4.ByHit | p4.ByAction | None = following
         if apply.on_hit:
             onward = p4.ByHit(self._table(apply.on_hit, following), following)

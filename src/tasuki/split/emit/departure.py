@@ -3,10 +3,10 @@
 from tasuki import p4
 from tasuki.split.dataflow import Dataflow, Term
 from tasuki.split.emit.control import Item, When
-from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
+from tasuki.split.emit.values import LOCALS, ZERO, SegmentScratch, Values
 
 
-def depart(flow: Dataflow, values: Values, scratch: Scratch) -> list[Item]:
+def depart(flow: Dataflow, values: Values, scratch: SegmentScratch) -> list[Item]:
     """Everything is read before any header is written."""
     reading: list[Item] = []
     writing: list[Item] = []

@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from tasuki import p4
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-from tasuki.split.carry import ALWAYS, NEVER, Coding, Condition, Group, Layout, Room, gates_of
+from tasuki.split.carry import ALWAYS, NEVER, Coding, Condition, CutLayout, FreeSlots, ValueGroup, gates_of
 from tasuki.split.dataflow import Term, all_bits
 from tasuki.split.emit.control import Item, When
-from tasuki.split.emit.values import ONE, ZERO, Scratch, Values, balanced
+from tasuki.split.emit.values import ONE, ZERO, SegmentScratch, Values, balanced
 from tasuki.split.parsing import PREFIX
 
 _INCOMING, _INCOMING_OVERFLOW = f"{PREFIX}in", f"{PREFIX}came_ahead_"
@@ -26,7 +26,7 @@ _Bits = tuple[p4.Field, int]
 """A field, and a mask of some of its bits."""
 
 
-class _Piece(NamedTuple):
+class _FieldPiece(NamedTuple):
     """`bits` bits of a field, from `first_bit` up, lie in their bundle from `at` up."""
 
     field: p4.Field
@@ -35,8 +35,8 @@ class _Piece(NamedTuple):
     at: int
 
 
-def _bundles(parts: Iterable[_Bits]) -> list[list[_Piece]]:
-    bundles: list[list[_Piece]] = []
+def _bundles(parts: Iterable[_Bits]) -> list[list[_FieldPiece]]:
+    bundles: list[list[_FieldPiece]] = []
     at = _BUNDLE_BITS
     for field, mask in parts:
         while mask:
@@ -46,7 +46,7 @@ def _bundles(parts: Iterable[_Bits]) -> list[list[_Piece]]:
             first_bit = (mask & -mask).bit_length() - 1
             run = mask >> first_bit
             bits = min((~run & run + 1).bit_length() - 1, _BUNDLE_BITS - at)
-            bundles[-1].append(_Piece(field, first_bit, bits, at))
+            bundles[-1].append(_FieldPiece(field, first_bit, bits, at))
             mask, at = mask ^ all_bits(bits) << first_bit, at + bits
     return bundles
 
@@ -70,10 +70,12 @@ def _lookup(key: p4.Expression, pairs: list[tuple[int, int]]) -> p4.Expression:
     return balanced("|", cases) if cases else ZERO
 
 
-class _End:
+class _LinkEnd:
     """What the two ends have in common. `headers` go in front of the frame."""
 
-    def __init__(self, layout: Layout, program: p4.Program, scratch: Scratch, names: tuple[str, str]) -> None:
+    def __init__(
+        self, layout: CutLayout, program: p4.Program, scratch: SegmentScratch, names: tuple[str, str]
+    ) -> None:
         self._layout, self._program, self._scratch = layout, program, scratch
         self._name, overflow_prefix = names
         sizes = [1 << power for power in reversed(range(layout.overflow_headers))]
@@ -95,7 +97,7 @@ class _End:
     def _own(self, name: str) -> p4.Field:
         return p4.Field(self._name, name)
 
-    def _evaluating(self, *conditional: Group | Room | None) -> Iterator[p4.Statement]:
+    def _evaluating(self, *conditional: ValueGroup | FreeSlots | None) -> Iterator[p4.Statement]:
         """Evaluate the conditions. Each gets a field, as does every gate that two other gates share."""
         wanted = dict.fromkeys(each.when for each in conditional if each)
         gates = [gate for gate in gates_of(wanted) if gate not in self._holds]
@@ -155,10 +157,10 @@ class _End:
         return [(self._own("head"), all_bits(self._layout.head_bits))]
 
 
-class Receiver(_End):
+class Receiver(_LinkEnd):
     """`fields` will hold the values, once the parser and then `unpack` have run."""
 
-    def __init__(self, layout: Layout, program: p4.Program, scratch: Scratch) -> None:
+    def __init__(self, layout: CutLayout, program: p4.Program, scratch: SegmentScratch) -> None:
         super().__init__(layout, program, scratch, (_INCOMING, _INCOMING_OVERFLOW))
         self.fields: dict[Term, p4.Field] = {
             value.term: scratch.field(value.term.label, value.use.bits.bit_length())
@@ -228,14 +230,16 @@ class Receiver(_End):
         yield from self._pushing(string, ONE, self._head())
         yield from self._popping_values(string, (*layout.deciding, *layout.groups))
 
-    def _popping_values(self, string: p4.Field, groups: Iterable[Group]) -> Iterator[p4.Statement]:
+    def _popping_values(self, string: p4.Field, groups: Iterable[ValueGroup]) -> Iterator[p4.Statement]:
         for group in groups:
             wanted = [(self.fields[value.term], value.sent) for value in group.values]
             yield from self._popping(string, self._holds[group.when], wanted, {})
 
 
-class Sender(_End):
-    def __init__(self, layout: Layout, program: p4.Program, values: Values, scratch: Scratch) -> None:
+class SendingEnd(_LinkEnd):
+    def __init__(
+        self, layout: CutLayout, program: p4.Program, values: Values, scratch: SegmentScratch
+    ) -> None:
         super().__init__(layout, program, scratch, (_OUTGOING, _OUTGOING_OVERFLOW))
         self._values = values
         self._kept = {field: scratch.field(field.name, bits) for field, bits in layout.restored}
@@ -291,6 +295,6 @@ class Sender(_End):
         return code
 
 
-def received_fields(layout: Layout, program: p4.Program) -> dict[Term, p4.Field]:
+def received_fields(layout: CutLayout, program: p4.Program) -> dict[Term, p4.Field]:
     """Where a segment has the values that it is handed. They are the first fields that it adds."""
-    return Receiver(layout, program, Scratch()).fields
+    return Receiver(layout, program, SegmentScratch()).fields

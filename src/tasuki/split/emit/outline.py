@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 import xxhash
 
-from tasuki.split.carry import Layout, Part, gates_of
+from tasuki.split.carry import CutLayout, SegmentPart, gates_of
 from tasuki.split.dataflow import Dataflow, Term, in_order, needed_operands
 from tasuki.split.naming import unnumbered
 
@@ -17,7 +17,7 @@ _EMITTER_REVISION = 1
 """Raise this when the same part comes to be written otherwise, or the next edit's draft will be wrong."""
 
 
-def outlines_of(flow: Dataflow, parts: Sequence[Part], tables: Mapping[str, int]) -> list[int]:
+def outlines_of(flow: Dataflow, parts: Sequence[SegmentPart], tables: Mapping[str, int]) -> list[int]:
     """Hash most of what each part's segment depends on. `tables` has a fingerprint of each table's code."""
     program = flow.program
     framed = [header for header in flow.wire.headers.values() if not header.metadata]
@@ -39,7 +39,7 @@ class _Numbers(dict[Term, int]):
         return self[term]
 
 
-def _outline(flow: Dataflow, part: Part, tables: Mapping[str, int]) -> list[object]:
+def _outline(flow: Dataflow, part: SegmentPart, tables: Mapping[str, int]) -> list[object]:
     """Hash a part's structure.
 
     Python's `hash` is the same in every process for numbers, but not for text.
@@ -66,7 +66,7 @@ def _outline(flow: Dataflow, part: Part, tables: Mapping[str, int]) -> list[obje
     return outline
 
 
-def _outline_of_layout(layout: Layout) -> object:
+def _outline_of_layout(layout: CutLayout) -> object:
     groups, rooms = (*layout.deciding, *layout.groups), [*filter(None, (*layout.rooms, layout.matched))]
     gates = gates_of([group.when for group in groups] + [room.when for room in rooms])
     place = {gate: number for number, gate in enumerate(gates)}

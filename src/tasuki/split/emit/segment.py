@@ -8,13 +8,13 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.split.carry import Part
+from tasuki.split.carry import SegmentPart
 from tasuki.split.dataflow import Dataflow
-from tasuki.split.emit.control import Chain, Group, Item, When
+from tasuki.split.emit.control import GlueGroup, Item, NodeChain, When
 from tasuki.split.emit.departure import depart
-from tasuki.split.emit.link import Receiver, Sender
+from tasuki.split.emit.link import Receiver, SendingEnd
 from tasuki.split.emit.units import UnitWriter
-from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
+from tasuki.split.emit.values import LOCALS, ZERO, SegmentScratch, Values
 from tasuki.split.parsing import (
     CHOICES,
     PREFIX,
@@ -28,18 +28,18 @@ from tasuki.split.parsing import (
 _START = f"{PREFIX}start"
 
 
-def segment_program(flow: Dataflow, part: Part) -> p4.Program:
-    return p4.with_meters_clocks(_Writer(flow, part).program())
+def segment_program(flow: Dataflow, part: SegmentPart) -> p4.Program:
+    return p4.with_meters_clocks(_SegmentWriter(flow, part).program())
 
 
-class _Writer:
-    def __init__(self, flow: Dataflow, part: Part) -> None:
+class _SegmentWriter:
+    def __init__(self, flow: Dataflow, part: SegmentPart) -> None:
         self._flow, self._part, self._source = flow, part, flow.program
-        self._scratch = Scratch()
+        self._scratch = SegmentScratch()
         self._receiver = Receiver(part.incoming, flow.program, self._scratch)
         self._values = Values(flow, part, self._scratch, self._receiver.fields)
         self._sender = (
-            Sender(
+            SendingEnd(
                 part.outgoing, replace(flow.program, headers=flow.wire.headers), self._values, self._scratch
             )
             if part.outgoing
@@ -49,7 +49,7 @@ class _Writer:
     def program(self) -> p4.Program:
         part, source = self._part, self._source
         ingress, egress = self._controls()
-        chain = Chain()
+        chain = NodeChain()
         pipelines = {"egress": chain.pipeline(egress), "ingress": chain.pipeline(ingress)}
         deparser = source.deparser
         if self._sender:
@@ -71,13 +71,13 @@ class _Writer:
         part, values = self._part, self._values
         tables = [UnitWriter(unit, self._flow, values, self._scratch).apply() for unit in part.units]
         port = ZERO if part.outgoing else values.expression(self._flow.departure.port)
-        ending = Group(self._ending())
+        ending = GlueGroup(self._ending())
         glue = values.glue_after()
-        ingress: list[Item] = [Group(list(self._receiver.unpack())), *glue[-1]]
+        ingress: list[Item] = [GlueGroup(list(self._receiver.unpack())), *glue[-1]]
         egress: list[Item] = []
         for unit, table in zip(part.units, tables, strict=True):
             (egress if unit.in_egress else ingress).extend([table, *glue[unit.number]])
-        return [*ingress, Group(list(self._sending_to(port)))], [*egress, ending]
+        return [*ingress, GlueGroup(list(self._sending_to(port)))], [*egress, ending]
 
     def _sending_to(self, port: p4.Expression) -> Iterator[p4.Statement]:
         """The port already allows for what the parser may have asked of the queues."""

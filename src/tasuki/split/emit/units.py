@@ -7,19 +7,19 @@ from dataclasses import replace
 from msgspec import structs
 
 from tasuki import p4
-from tasuki.split.dataflow import Dataflow, Digest, HashInput, Step, Unit
-from tasuki.split.emit.control import Apply, Item, When
-from tasuki.split.emit.values import ONE, Scratch, Values, waiting_for
+from tasuki.split.dataflow import Dataflow, HashInput, HashTerm, TableStep, Unit
+from tasuki.split.emit.control import ApplyTable, Item, When
+from tasuki.split.emit.values import ONE, SegmentScratch, Values, waiting_for
 
 _Preparation = list[p4.Statement | When]
 
 
 class UnitWriter:
-    def __init__(self, unit: Unit, flow: Dataflow, values: Values, scratch: Scratch) -> None:
+    def __init__(self, unit: Unit, flow: Dataflow, values: Values, scratch: SegmentScratch) -> None:
         self._unit, self._flow, self._values, self._scratch = unit, flow, values, scratch
         self._own = waiting_for(unit)
 
-    def apply(self) -> Apply:
+    def apply(self) -> ApplyTable:
         unit, source, values = self._unit, self._unit.table, self._values
         keys = tuple(
             structs.replace(key, field=values.field(term, self._flow.program.bits(key.field)))
@@ -39,7 +39,7 @@ class UnitWriter:
             target = values.result(unit.meter[0])
             table = replace(table, direct_meter=replace(source.direct_meter, target=target))
             before.append(p4.Assign(target, values.expression(unit.meter[1])))
-        apply = Apply(table, values.expression(unit.guard), before)
+        apply = ApplyTable(table, values.expression(unit.guard), before)
         if unit.branch is None:
             return apply
         branch = values.result(unit.branch)
@@ -50,7 +50,7 @@ class UnitWriter:
             apply, on_action={a: (p4.Assign(branch, p4.Const(n)),) if n else () for a, n in codes}
         )
 
-    def _statements(self, steps: Iterable[Step]) -> Iterator[p4.Statement]:
+    def _statements(self, steps: Iterable[TableStep]) -> Iterator[p4.Statement]:
         for step in steps:
             operands = [self._values.expression(term, inside=self._own) for term in step.operands]
             match step.statement:
@@ -75,7 +75,7 @@ class UnitWriter:
                     yield from self._yielding(step, self._values.result(step.target), operands)
 
     def _yielding(
-        self, step: Step, target: p4.Field, operands: list[p4.Expression]
+        self, step: TableStep, target: p4.Field, operands: list[p4.Expression]
     ) -> Iterator[p4.Statement]:
         match step.statement:
             case p4.Hash() if step.digest:
@@ -89,7 +89,7 @@ class UnitWriter:
             case p4.Meter(array=array):
                 yield p4.Meter(target, array, *operands)
 
-    def _calculation(self, digest: Digest) -> tuple[p4.Calculation, _Preparation]:
+    def _calculation(self, digest: HashTerm) -> tuple[p4.Calculation, _Preparation]:
         """Build a hash's calculation.
 
         An input that may be absent is put in its own header, which is valid exactly when the source's header

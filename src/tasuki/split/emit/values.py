@@ -10,9 +10,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import cast
 
 from tasuki import p4
-from tasuki.split.carry import Part
+from tasuki.split.carry import SegmentPart
 from tasuki.split.dataflow import Dataflow, Term, Unit, all_bits, in_order, needed_operands
-from tasuki.split.emit.control import Arithmetic, Group, Item, When
+from tasuki.split.emit.control import ArithmeticStep, GlueGroup, Item, When
 from tasuki.split.naming import unnumbered
 from tasuki.split.parsing import PREFIX
 
@@ -35,7 +35,7 @@ def balanced(operator: p4.Operator, operands: Sequence[p4.Expression]) -> p4.Exp
     return p4.op(operator, balanced(operator, operands[:half]), balanced(operator, operands[half:]))
 
 
-class Scratch:
+class SegmentScratch:
     """The fields and headers that a segment adds, named in order of first use, and without p4c's numbers."""
 
     def __init__(self) -> None:
@@ -57,7 +57,7 @@ class Values:
     """`received` are the fields that hold what came from the last segment."""
 
     def __init__(
-        self, flow: Dataflow, part: Part, scratch: Scratch, received: Mapping[Term, p4.Field]
+        self, flow: Dataflow, part: SegmentPart, scratch: SegmentScratch, received: Mapping[Term, p4.Field]
     ) -> None:
         self._flow, self._uses, self._scratch = flow, part.uses, scratch
         # A link's conditions may test the outcome of a table that runs again here. That table then has its
@@ -79,11 +79,11 @@ class Values:
                 self._waits_for[term] = (_BRANCH if term in branches else _OTHER_RESULTS) << 2 * writer
         self._compute_shared(part)
 
-    def glue_after(self) -> dict[int, list[Group]]:
+    def glue_after(self) -> dict[int, list[GlueGroup]]:
         """By the number of the unit that it follows, which is -1 for the segment's start."""
         after = defaultdict(list)
         for units in sorted(self._groups):
-            after[(units.bit_length() - 1) // 2].append(Group(self._groups[units]))
+            after[(units.bit_length() - 1) // 2].append(GlueGroup(self._groups[units]))
         return after
 
     def expression(self, term: Term, *, inside: int = 0) -> p4.Expression:
@@ -122,7 +122,7 @@ class Values:
             if expression != ZERO:
                 assign = p4.Assign(field, expression)
                 needs_table = not term.portable and term not in self._held
-                self._groups[self._waits_for[term]].append(Arithmetic(assign) if needs_table else assign)
+                self._groups[self._waits_for[term]].append(ArithmeticStep(assign) if needs_table else assign)
         return self._sized[term, bits]
 
     def varbit(self, code: p4.Expression, kind: p4.FieldType) -> tuple[p4.Field, list[When]]:
@@ -170,7 +170,7 @@ class Values:
     def _is_metadata(self, term: Term) -> bool:
         return term.source is not None and self._flow.program.headers[term.source.header].metadata
 
-    def _compute_shared(self, part: Part) -> None:
+    def _compute_shared(self, part: SegmentPart) -> None:
         users = self._users(part)
         depth: dict[Term, int] = defaultdict(int)
         for term in in_order(users.keys() - self._received):
@@ -183,7 +183,7 @@ class Values:
                 item = p4.Assign(field, value) if term.glue else When(value, (p4.Assign(field, ONE),))
                 self._groups[self._waits_for[term]].append(item)
 
-    def _users(self, part: Part) -> dict[Term, int]:
+    def _users(self, part: SegmentPart) -> dict[Term, int]:
         """How often each term is wanted, apart from within the actions whose results it is made of."""
         users: dict[Term, int] = {}
         wanted = part.outgoing.values if part.outgoing else self._flow.departure.uses()

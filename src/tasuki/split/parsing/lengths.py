@@ -69,7 +69,7 @@ def noting_copied_lengths(program: p4.Program) -> p4.Program:
                 case _:
                     yield statement
 
-    def noted(pipeline: p4.Pipeline) -> p4.Pipeline:
+    def noted(pipeline: p4.ControlFlow) -> p4.ControlFlow:
         nodes = dict(pipeline.nodes)
         for name, node in pipeline.nodes.items():
             if isinstance(node, p4.Table):

@@ -18,7 +18,7 @@ _LENGTH = p4.FieldType(32)
 
 
 @dataclass(frozen=True, slots=True)
-class Log:
+class LoopLog:
     """`pieces` are in wire order, longest first."""
 
     state: p4.Header
@@ -49,7 +49,7 @@ class Log:
 
 def logged(
     name: str, loop: Mapping[str, p4.ParserState], shadows: Sequence[p4.Header]
-) -> tuple[Log, dict[str, p4.ParserState]]:
+) -> tuple[LoopLog, dict[str, p4.ParserState]]:
     """Build the log of a loop that extracts only into `shadows`, and rewrite its states.
 
     `loop` and `shadows` must both be in order.
@@ -64,7 +64,7 @@ def logged(
     fields |= {"round": p4.FieldType(max(lengths_bits, default=8)), "round_bits": _LENGTH}
     sizes = [1 << power for power in reversed(range(MOST_LOG_BYTES.bit_length() - 1))]
     pieces = tuple(p4.Header(f"{name}_{size}", {"content": p4.FieldType(8 * size)}) for size in sizes)
-    log = Log(p4.Header(name, fields, metadata=True), pieces)
+    log = LoopLog(p4.Header(name, fields, metadata=True), pieces)
     position = {state: i for i, state in enumerate(loop)}
     states = {}
 
@@ -98,7 +98,7 @@ def _lengths_of_a_round(loop: Mapping[str, p4.ParserState], shadow_bits: Mapping
 
 
 def _ending_a_round(
-    log: Log, shadows: Sequence[p4.Header], lengths_bits: Sequence[int], target: str
+    log: LoopLog, shadows: Sequence[p4.Header], lengths_bits: Sequence[int], target: str
 ) -> list[p4.ParserState]:
     """Return the states that append a round to the log and go on to `target`, starting with the first."""
     name = f"{log.state.name}_{target}"

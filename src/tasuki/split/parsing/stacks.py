@@ -15,10 +15,10 @@ _Indices = tuple[tuple[str, int], ...]
 
 def without_stacks(program: p4.Program) -> p4.Program:
     """The controls may still name stacks."""
-    return replace(program, parser=p4.Parser(program.parser.start, _Unroller(program).states()))
+    return replace(program, parser=p4.Parser(program.parser.start, _StackUnroller(program).states()))
 
 
-class _Unroller:
+class _StackUnroller:
     """Makes one state for each state of the source and each filling of the stacks that still matter."""
 
     def __init__(self, program: p4.Program) -> None:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 import rustworkx
 
 from tasuki import p4
-from tasuki.split.parsing.loops import MOST_LOG_BYTES, Log, logged
+from tasuki.split.parsing.loops import MOST_LOG_BYTES, LoopLog, logged
 from tasuki.split.parsing.steps import PREFIX, following, step_writes
 
 _SKIPS = p4.Header(f"{PREFIX}skips", {"under_way": p4.FieldType(1)}, metadata=True)
@@ -32,7 +32,7 @@ class WireFormat:
     parser: p4.Parser
     headers: Mapping[str, p4.Header]
     order: tuple[str, ...]
-    logs: tuple[Log, ...]
+    logs: tuple[LoopLog, ...]
     extracted: frozenset[str]
     edited: frozenset[str]
     homes: Mapping[str, str]

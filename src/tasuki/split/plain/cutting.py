@@ -8,10 +8,10 @@ from tasuki import p4
 from tasuki.fabric import Needs, array_need, needs_of, table_blocks
 from tasuki.fabric.cost import control_flow, members, table_dependencies
 from tasuki.split import search
-from tasuki.split.plain.liveness import LENGTH, PORT, Cut, Liveness
+from tasuki.split.plain.liveness import LENGTH, PORT, Liveness, PlainCut
 from tasuki.split.plain.outline import outline_of
 from tasuki.split.plain.segments import INCOMING, carried_field, segment_program
-from tasuki.split.result import MOST_NAMED_TABLES, CarriedValue, Limits, source_name
+from tasuki.split.result import MOST_NAMED_TABLES, Limits, ValueOnCut, source_name
 
 _OWN_FIELDS = {PORT: "the port", LENGTH: "the packet's length"}
 
@@ -50,7 +50,7 @@ class PlainSplitter:
     def programs(self, places: Sequence[int]) -> list[p4.Program]:
         return [self.program_between(*ends) for ends in _spans(places)]
 
-    def carried_values(self, place: int) -> list[CarriedValue]:
+    def carried_values(self, place: int) -> list[ValueOnCut]:
         cut, program = self.cuts[place], self._outline.program
         writers: dict[p4.Field, list[str]] = {field: [] for field, _ in cut.fields}
         readers: dict[p4.Field, list[str]] = {field: [] for field, _ in cut.fields}
@@ -59,7 +59,7 @@ class PlainSplitter:
             for field in users.keys() & touched(table, program):
                 users[field].append(table.name)
         values = [
-            CarriedValue(
+            ValueOnCut(
                 _OWN_FIELDS.get(field) or self._name_of(field),
                 kind.bits,
                 tuple(writers[field][-MOST_NAMED_TABLES:]),
@@ -68,9 +68,9 @@ class PlainSplitter:
             )
             for field, kind in cut.fields
         ]
-        values.append(CarriedValue("where to resume", cut.resume_bits, (), ()))
-        values.append(CarriedValue("which headers are present", len(cut.headers), (), ("the parser",)))
-        values.append(CarriedValue("headers that are added and may be removed", 8 * cut.bulge_bytes, (), ()))
+        values.append(ValueOnCut("where to resume", cut.resume_bits, (), ()))
+        values.append(ValueOnCut("which headers are present", len(cut.headers), (), ("the parser",)))
+        values.append(ValueOnCut("headers that are added and may be removed", 8 * cut.bulge_bytes, (), ()))
         return sorted((value for value in values if value.bits), key=lambda value: -value.bits)
 
     def landmarks(self, places: Sequence[int]) -> list[tuple[str, int]]:
@@ -100,7 +100,7 @@ class PlainSplitter:
 
     def program_between(self, first: int, stop: int | None) -> p4.Program:
         if (first, stop) not in self._written:
-            incoming, outgoing = self.cuts[first] if first else Cut(0), self.cuts[stop] if stop else None
+            incoming, outgoing = self.cuts[first] if first else PlainCut(0), self.cuts[stop] if stop else None
             self._written[first, stop] = segment_program(self._outline, self._liveness, incoming, outgoing)
         return self._written[first, stop]
 
@@ -139,10 +139,10 @@ class PlainSplitter:
         return self._reaches[first]
 
     @cached_property
-    def _source_graph(self) -> tuple[search.Graph, list[int]]:
+    def _source_graph(self) -> tuple[search.UnitGraph, list[int]]:
         """The tables with the dependencies of the source as it is written, and the place of each."""
         program = self._outline.program
-        units: list[search.Unit] = []
+        units: list[search.SearchUnit] = []
         nodes, successors = control_flow(program)
         number: dict[int, int] = {}
         for i, later_than, not_before in table_dependencies(program, nodes, successors):
@@ -151,8 +151,8 @@ class PlainSplitter:
                 arrays = tuple(array_need(program.arrays[name]) for name in sorted(p4.arrays(table)))
                 after = tuple((number[a], later_than >> a & 1) for a in members(later_than | not_before))
                 blocks = table_blocks(table, program)
-                units.append(search.Unit(table.name, *blocks, not p4.is_glue(table), arrays, after))
-        graph = search.Graph(search.Problem(tuple(units), ()), self._limits.model)
+                units.append(search.SearchUnit(table.name, *blocks, not p4.is_glue(table), arrays, after))
+        graph = search.UnitGraph(search.SplitProblem(tuple(units), ()), self._limits.model)
         return graph, [self._outline.places[unit.name] for unit in units]
 
 

@@ -22,7 +22,7 @@ _Fields = frozenset[p4.Field]
 
 
 @dataclass(frozen=True, slots=True)
-class Cut:
+class PlainCut:
     """The carried header says at which of `resumes` to go on and which `headers` follow, and has `fields`."""
 
     place: int
@@ -56,7 +56,7 @@ class Liveness:
         self.live = self._find_live()
         self._written = self._find_written()
 
-    def cuts(self) -> dict[int, Cut]:
+    def cuts(self) -> dict[int, PlainCut]:
         """Return the possible cuts by place.
 
         No cut is possible where a varbit would cross outside its header.
@@ -70,7 +70,7 @@ class Liveness:
                 cuts[place] = cut
         return cuts
 
-    def _cut(self, place: int, resumes: Sequence[int]) -> Cut:
+    def _cut(self, place: int, resumes: Sequence[int]) -> PlainCut:
         """The first place to resume at is the farthest, so a packet that exits need not be told."""
         shapes, program = self._shapes, self._program
         headers = [name for name in self._outline.framed if any(shapes.may_have(r, name) for r in resumes)]
@@ -80,7 +80,7 @@ class Liveness:
             most_bits = sum(kind.bits for kind in header.fields.values())
             fields[varbit_bits(header.name)] = p4.FieldType(most_bits.bit_length())
         bulge_bytes = max(map(shapes.bulge_bytes, resumes))
-        return Cut(place, tuple(resumes), tuple(headers), tuple(fields.items()), bulge_bytes)
+        return PlainCut(place, tuple(resumes), tuple(headers), tuple(fields.items()), bulge_bytes)
 
     def _type_of(self, field: p4.Field) -> p4.FieldType:
         return self._program.type_of({PORT: p4.EGRESS_SPEC, LENGTH: p4.PACKET_LENGTH}.get(field, field))

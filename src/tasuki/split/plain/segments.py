@@ -24,7 +24,7 @@ from tasuki.split.parsing import (
     step_writes,
     varbit_bits,
 )
-from tasuki.split.plain.liveness import LENGTH, PORT, Cut, Liveness
+from tasuki.split.plain.liveness import LENGTH, PORT, Liveness, PlainCut
 from tasuki.split.plain.outline import NOTES, Outline, exits
 
 INCOMING, _OUTGOING = f"{PREFIX}in", CARRIED_HEADER_PREFIX
@@ -36,20 +36,22 @@ _ZERO = p4.Const(0)
 _Body = Sequence[p4.Statement]
 
 
-def segment_program(outline: Outline, liveness: Liveness, incoming: Cut, outgoing: Cut | None) -> p4.Program:
-    return p4.with_meters_clocks(_Writer(outline, liveness, incoming, outgoing).program())
+def segment_program(
+    outline: Outline, liveness: Liveness, incoming: PlainCut, outgoing: PlainCut | None
+) -> p4.Program:
+    return p4.with_meters_clocks(_PlainSegmentWriter(outline, liveness, incoming, outgoing).program())
 
 
-def carried_field(header: str, cut: Cut, field: p4.Field) -> p4.Field:
+def carried_field(header: str, cut: PlainCut, field: p4.Field) -> p4.Field:
     """Where the carried header of this name has the field."""
     return p4.Field(header, f"field_{[each for each, _ in cut.fields].index(field)}")
 
 
-def _flag(header: str, cut: Cut, name: str) -> p4.Field:
+def _flag(header: str, cut: PlainCut, name: str) -> p4.Field:
     return p4.Field(header, f"has_{cut.headers.index(name)}")
 
 
-def _carried_header(name: str, cut: Cut) -> list[p4.Header]:
+def _carried_header(name: str, cut: PlainCut) -> list[p4.Header]:
     kinds = {"resume": p4.FieldType(cut.resume_bits)}
     kinds |= {_flag(name, cut, header).name: p4.FieldType(1) for header in cut.headers}
     kinds |= {carried_field(name, cut, field).name: kind for field, kind in cut.fields}
@@ -57,8 +59,10 @@ def _carried_header(name: str, cut: Cut) -> list[p4.Header]:
     return [p4.Header(name, {f: kind for f, kind in kinds.items() if kind.bits})] if cut.header_bits else []
 
 
-class _Writer:
-    def __init__(self, outline: Outline, liveness: Liveness, incoming: Cut, outgoing: Cut | None) -> None:
+class _PlainSegmentWriter:
+    def __init__(
+        self, outline: Outline, liveness: Liveness, incoming: PlainCut, outgoing: PlainCut | None
+    ) -> None:
         self._outline, self._liveness, self._source = outline, liveness, outline.program
         self._incoming, self._outgoing = incoming, outgoing
         self._first, self._stop = incoming.place, outgoing.place if outgoing else outline.end
@@ -90,7 +94,7 @@ class _Writer:
         )
         return _without_unused(program)
 
-    def _ingress(self) -> p4.Pipeline:
+    def _ingress(self) -> p4.ControlFlow:
         self._nodes, queue = {}, self._outline.queue
         if self._first > queue:
             port = carried_field(INCOMING, self._incoming, self._liveness.port)
@@ -101,7 +105,7 @@ class _Writer:
         start = self._resuming(self._steps(range(self._first, min(queue, self._stop)), leaving))
         return self._pipeline(self._unpacking(start))
 
-    def _egress(self) -> p4.Pipeline:
+    def _egress(self) -> p4.ControlFlow:
         self._nodes, queue = {}, self._outline.queue
         packing = list(self._packing(self._outgoing)) if self._outgoing else []
         if self._stop <= queue:
@@ -112,8 +116,8 @@ class _Writer:
         restoring = [p4.Assign(p4.EGRESS_PORT, PORT)] if self._outgoing else []
         return self._pipeline(self._correcting_length(self._glue(restoring, entrances[queue + 1])))
 
-    def _pipeline(self, start: str | None) -> p4.Pipeline:
-        return p4.Pipeline(start, p4.in_program_order(start, self._nodes))
+    def _pipeline(self, start: str | None) -> p4.ControlFlow:
+        return p4.ControlFlow(start, p4.in_program_order(start, self._nodes))
 
     def _glue(self, body: _Body, following: str | None, kind: str = "glue") -> str | None:
         if not body:
@@ -192,7 +196,7 @@ class _Writer:
         verdicts = map(self._source.intrinsic, (p4.MCAST_GRP, p4.PRIORITY))
         yield from (p4.Assign(field, _ZERO) for field in (p4.EGRESS_SPEC, *verdicts) if field)
 
-    def _packing(self, cut: Cut) -> Iterator[p4.Statement]:
+    def _packing(self, cut: PlainCut) -> Iterator[p4.Statement]:
         yield from [p4.SetValid(_OUTGOING)] * bool(cut.header_bits)
         yield from [p4.Assign(p4.Field(_OUTGOING, "resume"), _RESUME)] * bool(cut.resume_bits)
         for header in cut.headers:

@@ -4,8 +4,8 @@ Start at `solver.py`. By default `annealing` searches, and `recutting` improves 
 minimum cuts of `flows`. docs/design/solvers.md compares the solvers.
 """
 
-from tasuki.split.search.graph import Graph
-from tasuki.split.search.problem import EVERY_CLASS, Problem, Solution, Start, Unit, Value
+from tasuki.split.search.graph import UnitGraph
+from tasuki.split.search.problem import EVERY_CLASS, SearchUnit, Solution, SplitProblem, Start, Value
 from tasuki.split.search.solver import solve
 
-__all__ = ["EVERY_CLASS", "Graph", "Problem", "Solution", "Start", "Unit", "Value", "solve"]
+__all__ = ["EVERY_CLASS", "SearchUnit", "Solution", "SplitProblem", "Start", "UnitGraph", "Value", "solve"]

@@ -5,13 +5,13 @@ from collections.abc import Iterator, Sequence
 
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.fabric.packing import chain_stages, least_stages
-from tasuki.split.search.graph import Graph
-from tasuki.split.search.problem import Unit
+from tasuki.split.search.graph import UnitGraph
+from tasuki.split.search.problem import SearchUnit
 
 _MOST_SUBJECTS = 12
 
 
-def unsplittable_parts(graph: Graph) -> list[Reason]:
+def unsplittable_parts(graph: UnitGraph) -> list[Reason]:
     """Tables, and groups of them that must share a switch, which no switch of the model can hold."""
     reasons: list[Reason] = []
     for block in graph.blocks:
@@ -33,7 +33,7 @@ def unsplittable_parts(graph: Graph) -> list[Reason]:
     return reasons
 
 
-def _plainly_fits(unit: Unit, model: SwitchModel) -> bool:
+def _plainly_fits(unit: SearchUnit, model: SwitchModel) -> bool:
     return (
         not unit.arrays
         and model.stages * model.tables_per_stage > 0
@@ -42,7 +42,7 @@ def _plainly_fits(unit: Unit, model: SwitchModel) -> bool:
     )
 
 
-def too_many_segments(graph: Graph, max_segments: int, found: int | None = None) -> list[Reason]:
+def too_many_segments(graph: UnitGraph, max_segments: int, found: int | None = None) -> list[Reason]:
     """Explain what the program needs beyond `max_segments` switches.
 
     `found` is the shortest split's length.

@@ -12,7 +12,7 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from tasuki.split.search.problem import Problem
+from tasuki.split.search.problem import SplitProblem
 
 MOST_WATCHED = 32
 _FEW = 8
@@ -26,7 +26,7 @@ _LITTLE: Literal["little"] = "little"
 
 
 class Classes:
-    def __init__(self, problem: Problem) -> None:
+    def __init__(self, problem: SplitProblem) -> None:
         values = problem.values
         self.overhead_bits = np.array(problem.overhead_bits)
         self.whole_bits = np.array([value.bits for value in values], np.int64)

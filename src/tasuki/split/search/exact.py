@@ -15,7 +15,7 @@ from tasuki.fabric import pack
 from tasuki.fabric.exact_packing import cannot_pack
 from tasuki.fabric.packing import free_room
 from tasuki.split.search.classes import Watchlist
-from tasuki.split.search.graph import Assignment, Graph
+from tasuki.split.search.graph import Assignment, UnitGraph
 from tasuki.split.search.problem import Solution, Value
 
 _WORKERS = 4
@@ -24,10 +24,16 @@ _Bit = cp_model.IntVar
 
 
 def solve_exactly(
-    graph: Graph, segments: int, known: Solution, *, clock: Callable[[], float], deadline_s: float, seed: int
+    graph: UnitGraph,
+    segments: int,
+    known: Solution,
+    *,
+    clock: Callable[[], float],
+    deadline_s: float,
+    seed: int,
 ) -> Solution:
     """The fewest bytes in at most `segments`, and then the fewest segments. `known` stands until beaten."""
-    model = _Model(graph, segments)
+    model = _ExactModel(graph, segments)
     best, bound_bytes, all_proven = known, 0, True
     while (left_s := deadline_s - clock()) > 0:
         solver = cp_model.CpSolver()
@@ -62,7 +68,7 @@ def _objective(solution: Solution) -> tuple[int, int]:
     return solution.worst_bytes, len(solution.segments)
 
 
-def _conflict(graph: Graph, units: Sequence[int]) -> tuple[Sequence[int], bool] | None:
+def _conflict(graph: UnitGraph, units: Sequence[int]) -> tuple[Sequence[int], bool] | None:
     """Find a small set of these units that does not pack, and whether that is proven.
 
     None if they all pack.
@@ -79,10 +85,10 @@ def _conflict(graph: Graph, units: Sequence[int]) -> tuple[Sequence[int], bool] 
     return units, cannot_pack(graph.needs(units), room)
 
 
-class _Model:
+class _ExactModel:
     """`done[u][k]` says that unit `u` is in segment `k` or before, and `runs[u][k]` that it runs in `k`."""
 
-    def __init__(self, graph: Graph, segments: int) -> None:
+    def __init__(self, graph: UnitGraph, segments: int) -> None:
         self.cp = cp_model.CpModel()
         self._graph, self._segments = graph, range(segments)
         self._true, self._false = self.cp.new_constant(1), self.cp.new_constant(0)

@@ -15,17 +15,17 @@ import numpy as np
 import rustworkx
 
 from tasuki.split.search.classes import Flags, Floats, Integers
-from tasuki.split.search.graph import Graph
+from tasuki.split.search.graph import UnitGraph
 
 _SOURCE, _SINK = 0, 1
 _FIXED_POINT = 1024
 _UNCUTTABLE = 1 << 40
 
 
-class Network:
+class FlowNetwork:
     """The arcs that are the same for every cut. `after`, `late` and `value_nodes` give node numbers."""
 
-    def __init__(self, graph: Graph) -> None:
+    def __init__(self, graph: UnitGraph) -> None:
         units = len(graph.units)
         self.after = 2 + np.arange(units)
         self.late = np.where(graph.repeatable, units + self.after, self.after)
@@ -61,10 +61,10 @@ class Network:
         return np.unique(numbers, return_inverse=True)[1]
 
 
-class Cut:
+class FlowCut:
     """One cut, at which some units are known to be `late`, and others known not to run after it."""
 
-    def __init__(self, network: Network, late: Integers, not_after: Integers) -> None:
+    def __init__(self, network: FlowNetwork, late: Integers, not_after: Integers) -> None:
         numbers = network.contracted(late, not_after)
         self._size = int(numbers.max()) + 1
         self._after, self._late = numbers[network.after], numbers[network.late]

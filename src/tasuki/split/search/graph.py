@@ -15,7 +15,7 @@ from tasuki.fabric import Needs, SwitchModel, TableNeed, pack
 from tasuki.fabric.cost import members, without_implied_gaps
 from tasuki.fabric.packing import chain_stages, least_stages
 from tasuki.split.search.classes import Classes, Integers
-from tasuki.split.search.problem import Problem, Solution, Start, Value
+from tasuki.split.search.problem import Solution, SplitProblem, Start, Value
 
 ANYWHERE = -1
 """The set of all segments. A unit that may run again in all of them never has its results carried."""
@@ -39,17 +39,17 @@ class Assignment:
         return Assignment(tuple(segment_of), tuple(reruns))
 
 
-class Graph:
+class UnitGraph:
     """Sets of units or of segments are integers, with one bit for each."""
 
-    def __init__(self, problem: Problem, model: SwitchModel) -> None:
+    def __init__(self, problem: SplitProblem, model: SwitchModel) -> None:
         self.problem = problem
         self.model = model
         self.units = problem.units
         self._fits: dict[tuple[int, ...], bool] = {}
         self._fingerprints: dict[tuple[int, ...], int] = {}
 
-    def repriced(self, problem: Problem) -> "Graph":
+    def repriced(self, problem: SplitProblem) -> "UnitGraph":
         """Return the same graph with the values and classes of another problem, which has the same units."""
         other = copy(self)
         other.problem = replace(problem, units=self.units)

@@ -6,18 +6,18 @@ from collections.abc import Iterable
 from functools import cache
 from itertools import pairwise
 
-from tasuki.split.search.graph import Assignment, Graph
+from tasuki.split.search.graph import Assignment, UnitGraph
 
 _WIDE_RESULT_BITS = 20
 
 
-def fill_in_order(graph: Graph) -> Assignment:
+def fill_in_order(graph: UnitGraph) -> Assignment:
     """Fills each segment before it starts the next, whatever the cuts cost."""
     order = _Order(graph)
     return order.assignment(order.fewest_cuts([True] * len(graph.blocks)) or [])
 
 
-def fill_deferring(graph: Graph) -> Assignment | None:
+def fill_deferring(graph: UnitGraph) -> Assignment | None:
     """Fills segments in order too, but leaves to the last unit all the work that only it needs.
 
     That work is the glue, and a second run of each table with a wide result. Returns None if it does not fit.
@@ -44,7 +44,7 @@ def fill_deferring(graph: Graph) -> Assignment | None:
     return Assignment.of(segment_of, repeated)
 
 
-def with_repeats(graph: Graph, units: Iterable[int], repeated: set[int]) -> set[int]:
+def with_repeats(graph: UnitGraph, units: Iterable[int], repeated: set[int]) -> set[int]:
     """The units, and the repeated ones that must then run beside them."""
     found = set(units)
     for unit in sorted(repeated, reverse=True):
@@ -53,7 +53,7 @@ def with_repeats(graph: Graph, units: Iterable[int], repeated: set[int]) -> set[
     return found
 
 
-def parts_that_fit(graph: Graph, blocks: list[tuple[int, ...]], repeated: set[int]) -> list[list[int]]:
+def parts_that_fit(graph: UnitGraph, blocks: list[tuple[int, ...]], repeated: set[int]) -> list[list[int]]:
     """Fills one switch after another with the blocks. There is at least one part, which may be empty."""
 
     def units(count: int) -> list[int]:
@@ -68,7 +68,7 @@ def parts_that_fit(graph: Graph, blocks: list[tuple[int, ...]], repeated: set[in
     return [units(count), *parts_that_fit(graph, blocks[count:], repeated)]
 
 
-def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
+def cut_source_order(graph: UnitGraph, max_segments: int | None) -> Assignment:
     """The least worst cut that this order allows, and then the fewest segments. Glue stays with its table."""
     order = _Order(graph)
     places = [place for place, block in enumerate(graph.blocks) if place and graph.units[block[0]].staged]
@@ -87,7 +87,7 @@ def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
     return fill_in_order(graph) if found is None else order.assignment(found)
 
 
-def cut_like_hermes(graph: Graph) -> Assignment:
+def cut_like_hermes(graph: UnitGraph) -> Assignment:
     """A re-implementation of the greedy in Hermes (Chen et al., ICDCS 2022), whose code is not public.
 
     It halves one topological order at the prefix with the fewest bytes on outgoing edges, until each
@@ -128,7 +128,7 @@ def _cheapest_prefix(edges: list[tuple[int, int, int]], start: int, end: int) ->
 class _Order:
     """A cut is the number of blocks before it. Each block is known to fit a switch by itself."""
 
-    def __init__(self, graph: Graph) -> None:
+    def __init__(self, graph: UnitGraph) -> None:
         self._graph = graph
         self._reach = cache(self._find_reach)
 

@@ -12,10 +12,10 @@ from dataclasses import replace
 
 from tasuki.fabric import ArrayNeed, SwitchModel
 from tasuki.fabric.packing import least_stages
-from tasuki.split.search.problem import Problem, Unit
+from tasuki.split.search.problem import SearchUnit, SplitProblem
 
 
-def scaled_down(problem: Problem, usual: SwitchModel, larger: Sequence[SwitchModel]) -> Problem:
+def scaled_down(problem: SplitProblem, usual: SwitchModel, larger: Sequence[SwitchModel]) -> SplitProblem:
     """Returns the problem with each table and array that is too large for `usual` scaled down.
 
     Each is meant for the first of the `larger` models that holds it.
@@ -27,7 +27,7 @@ def scaled_down(problem: Problem, usual: SwitchModel, larger: Sequence[SwitchMod
     return replace(problem, units=tuple(units))
 
 
-def with_large_tables_once(problem: Problem, model: SwitchModel) -> Problem:
+def with_large_tables_once(problem: SplitProblem, model: SwitchModel) -> SplitProblem:
     """Returns the problem in which no table that takes over half of a switch may be repeated."""
     units = []
     for unit in problem.units:
@@ -38,7 +38,7 @@ def with_large_tables_once(problem: Problem, model: SwitchModel) -> Problem:
     return replace(problem, units=tuple(units))
 
 
-def _scaled_table(unit: Unit, usual: SwitchModel, larger: Sequence[SwitchModel]) -> Unit:
+def _scaled_table(unit: SearchUnit, usual: SwitchModel, larger: Sequence[SwitchModel]) -> SearchUnit:
     def stages_on(model: SwitchModel) -> int:
         lacks_sram = unit.sram_blocks and not model.sram_blocks_per_stage
         if lacks_sram or (unit.tcam_blocks and not model.tcam_blocks_per_stage):

@@ -12,7 +12,7 @@ from tasuki.records import Record
 EVERY_CLASS = -1
 
 
-class Unit(Record, frozen=True):
+class SearchUnit(Record, frozen=True):
     """A table or, where `staged` is false, glue or a conditional.
 
     It is in no earlier segment than the units of `after` and `follows`, which all have lower indices.
@@ -53,14 +53,14 @@ class Value(Record, frozen=True):
 
 
 @dataclass(frozen=True, slots=True)
-class Problem:
+class SplitProblem:
     """`overhead_bits` has one number for each class of packet, which every cut adds.
 
     A cut costs what its worst class does, and at least 0. Header bits in which values can be parked
     are a negative overhead. If the header needs those bits for part of the way, that is a `Value` too.
     """
 
-    units: tuple[Unit, ...]
+    units: tuple[SearchUnit, ...]
     values: tuple[Value, ...]
     overhead_bits: tuple[int, ...] = (0,)
 
@@ -88,7 +88,10 @@ class Start:
     carried_bytes: int = 0
     seeks_gains: bool = False
     packed: frozenset[int] = frozenset()
-    """The `Graph.fingerprint` of each segment. All were found to fit, and a tight one can take seconds to."""
+    """The `UnitGraph.fingerprint` of each segment.
+
+    All were found to fit, and a tight one can take seconds to.
+    """
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,12 +13,12 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.fabric import ArrayNeed, Reason, Refusal, SwitchModel
 from tasuki.split.result import Limits
-from tasuki.split.search.problem import Problem, Unit
+from tasuki.split.search.problem import SearchUnit, SplitProblem
 
 _OF_MEMORY = ("sram", "tcam", "registers")
 
 
-def with_proofs(problem: Problem, limits: Limits, reasons: Sequence[Reason]) -> Refusal:
+def with_proofs(problem: SplitProblem, limits: Limits, reasons: Sequence[Reason]) -> Refusal:
     """Mark as proven each reason of memory that names a table or an array for which no placement exists."""
     hopeless = set(_hopeless(problem, limits))
     return Refusal(
@@ -29,7 +29,7 @@ def with_proofs(problem: Problem, limits: Limits, reasons: Sequence[Reason]) -> 
     )
 
 
-def _hopeless(problem: Problem, limits: Limits) -> Iterator[str]:
+def _hopeless(problem: SplitProblem, limits: Limits) -> Iterator[str]:
     """Yield the names of the tables and arrays in each set of them that cannot be held."""
     models = limits.every_model or (limits.model, *limits.larger)
     tables = [unit for unit in problem.units if not p4.is_added(unit.name)]
@@ -46,7 +46,11 @@ def _hopeless(problem: Problem, limits: Limits) -> Iterator[str]:
 
 
 def _may_hold(
-    models: Sequence[SwitchModel], tables: Sequence[Unit], arrays: Sequence[ArrayNeed], *, switches: int = 1
+    models: Sequence[SwitchModel],
+    tables: Sequence[SearchUnit],
+    arrays: Sequence[ArrayNeed],
+    *,
+    switches: int = 1,
 ) -> bool:
     """Say whether `switches` switches suffice, if each has the most of every resource that any model has."""
     sram_blocks = sum(table.sram_blocks for table in tables) + sum(array.sram_blocks for array in arrays)

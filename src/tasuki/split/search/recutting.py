@@ -17,11 +17,11 @@ from itertools import pairwise
 import numpy as np
 
 from tasuki.split.search.classes import Flags, Floats, Integers
-from tasuki.split.search.flows import Cut, Network
+from tasuki.split.search.flows import FlowCut, FlowNetwork
 from tasuki.split.search.graph import (
     ANYWHERE,
     Assignment,
-    Graph,
+    UnitGraph,
     occupied_segments,
     union_of,
     units_by_segment,
@@ -60,8 +60,8 @@ class _Split:
 class Recutter:
     """Improves splits of one graph. It adds no segment, and a segment that gains units is seen to pack."""
 
-    def __init__(self, graph: Graph) -> None:
-        self._graph, self._network = graph, Network(graph)
+    def __init__(self, graph: UnitGraph) -> None:
+        self._graph, self._network = graph, FlowNetwork(graph)
         self._is_table = np.array([unit.staged for unit in graph.units])
         self._is_repeatable = np.array(graph.repeatable)
 
@@ -115,7 +115,7 @@ class Recutter:
         is_pinned = (
             self._pinned(split, cut, is_late) if moves_tables else self._is_table | ~self._is_repeatable
         )
-        choice = Cut(
+        choice = FlowCut(
             self._network, np.flatnonzero(is_pinned & is_late), np.flatnonzero(is_pinned & ~is_after)
         )
         tolls = _FIRST_TOLL_BITS * self._is_table
@@ -239,7 +239,7 @@ def _worst_classes(bits: Integers) -> Floats:
     return weights
 
 
-def _chain_stages(graph: Graph, units: list[int]) -> tuple[dict[int, int], dict[int, int]]:
+def _chain_stages(graph: UnitGraph, units: list[int]) -> tuple[dict[int, int], dict[int, int]]:
     """Among these units, find the stages of the longest chain that ends at each, and that begins at each."""
     spans = graph.spans
     edges = []

@@ -7,12 +7,12 @@ from operator import attrgetter
 
 from tasuki.fabric import Refusal
 from tasuki.split.result import Limits, Solver
-from tasuki.split.search.annealing import Effort, anneal, within
+from tasuki.split.search.annealing import SearchEffort, anneal, within
 from tasuki.split.search.blockers import too_many_segments, unsplittable_parts
-from tasuki.split.search.graph import Assignment, Graph
+from tasuki.split.search.graph import Assignment, UnitGraph
 from tasuki.split.search.orders import cut_like_hermes, cut_source_order
 from tasuki.split.search.oversized import scaled_down, with_large_tables_once
-from tasuki.split.search.problem import Problem, Solution, Start
+from tasuki.split.search.problem import Solution, SplitProblem, Start
 from tasuki.split.search.proofs import with_proofs
 
 _EXACT_WARM_UP_SHARE = 0.1
@@ -22,7 +22,7 @@ _LAST_RESORT_LEAST_S = 1.5
 
 
 def solve(
-    problem: Problem,
+    problem: SplitProblem,
     limits: Limits,
     *,
     time_limit_s: float,
@@ -31,7 +31,7 @@ def solve(
     start: Start | None = None,
     solver: Solver = "default",
     measure: Callable[[Solution], int] = attrgetter("worst_bytes"),
-    reprice: Callable[[], Problem | None] = lambda: None,
+    reprice: Callable[[], SplitProblem | None] = lambda: None,
 ) -> Solution | Refusal:
     """The best split found whose segments each pack into a switch, even if it is over the budget.
 
@@ -45,7 +45,7 @@ def solve(
         problem = scaled_down(problem, limits.model, limits.larger)
     if limits.carving:
         problem = with_large_tables_once(problem, limits.model)
-    graph = Graph(problem, limits.model)
+    graph = UnitGraph(problem, limits.model)
     if not limits.carving and graph.fits(range(len(graph.units))):
         return graph.solution(Assignment.of([0] * len(graph.units)))
     refusal = partial(with_proofs, true_problem, limits)
@@ -55,7 +55,7 @@ def solve(
     if reasons:
         return refusal(reasons)
 
-    effort = Effort(clock, deadline_s, seed, measure, reprice, graph.least_segments())
+    effort = SearchEffort(clock, deadline_s, seed, measure, reprice, graph.least_segments())
     solution = _search(graph, limits, effort, start, solver)
     if limits.max_segments and len(solution.segments) > limits.max_segments:
         return refusal(too_many_segments(graph, limits.max_segments, len(solution.segments)))
@@ -63,7 +63,9 @@ def solve(
     return replace(solution, restart=replace(solution.restart, packed=packed))
 
 
-def _search(graph: Graph, limits: Limits, effort: Effort, start: Start | None, solver: Solver) -> Solution:
+def _search(
+    graph: UnitGraph, limits: Limits, effort: SearchEffort, start: Start | None, solver: Solver
+) -> Solution:
     match solver:
         case "hermes":
             return effort.measured(graph.solution(cut_like_hermes(graph)))
@@ -82,7 +84,7 @@ def _search(graph: Graph, limits: Limits, effort: Effort, start: Start | None, s
             return solution
 
 
-def _improve_exactly(graph: Graph, limits: Limits, effort: Effort, known: Solution) -> Solution:
+def _improve_exactly(graph: UnitGraph, limits: Limits, effort: SearchEffort, known: Solution) -> Solution:
     # OR-Tools takes half a second to import, and is not always needed.
     from tasuki.split.search.exact import solve_exactly
 

@@ -26,9 +26,9 @@ import structlog
 
 from tasuki.errors import UnavailableError
 from tasuki.store.backends import etcd_sums
-from tasuki.store.backends.etcd_quota import Quota
+from tasuki.store.backends.etcd_quota import EtcdQuota
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
-from tasuki.store.backends.interface import KeyRange, TlsFiles, Usage, Write
+from tasuki.store.backends.interface import KeyRange, StoreWrite, TlsFiles, Usage
 
 _PREFIX = etcd_sums.PREFIX
 _SHORTEST_DEADLINE_S = 0.4
@@ -68,7 +68,7 @@ class EtcdStore:
         self._deadline_s = _SHORTEST_DEADLINE_S
         self._revision_to_compact = 0
         self._scans_under_way = 0
-        self._quota = Quota(self._call)
+        self._quota = EtcdQuota(self._call)
         self._recovery: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
@@ -100,7 +100,7 @@ class EtcdStore:
         ]
         return (await self._read(scans, is_a_scan=True)).by_name()
 
-    async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
+    async def swap(self, key: str, old: bytes | None, new: bytes, write: StoreWrite) -> bytes | None:
         request = messages.TxnRequest(compare=[_holds(key, old)])
         for keys in write.deletes:
             delete = request.success.add().request_delete_range

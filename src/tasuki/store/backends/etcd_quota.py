@@ -39,7 +39,7 @@ _MEASURED_WITHIN_S = 3.0
 log = structlog.get_logger()
 
 
-class Quota:
+class EtcdQuota:
     """`call` sends a request to any member that answers."""
 
     def __init__(self, call: Callable[..., Awaitable[Any]]) -> None:

@@ -35,7 +35,7 @@ class KeyRange:
 
 
 @dataclass(frozen=True, slots=True)
-class Write:
+class StoreWrite:
     """At most MAX_OPERATIONS and MAX_WRITE_BYTES. No key may be both put and deleted."""
 
     puts: Mapping[str, bytes] = field(default_factory=dict)
@@ -64,7 +64,7 @@ class Store(Protocol):
     async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
         """Up to MAX_OPERATIONS small ranges, at the cost of one call."""
 
-    async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
+    async def swap(self, key: str, old: bytes | None, new: bytes, write: StoreWrite) -> bytes | None:
         """If `key` holds `old`, make it `new` and apply `write`, atomically and durably.
 
         Returns what `key` holds afterwards. So a caller whose `new` is unique can repeat the call,

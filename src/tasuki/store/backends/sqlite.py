@@ -10,8 +10,8 @@ from typing import TypeVar
 
 from tasuki.errors import DamagedError, UnavailableError
 from tasuki.private_files import create_for_folders_owner
-from tasuki.store.backends.interface import KeyRange, Usage, Write
-from tasuki.store.backends.sqlite_mark import Mark
+from tasuki.store.backends.interface import KeyRange, StoreWrite, Usage
+from tasuki.store.backends.sqlite_mark import SqliteMark
 
 T = TypeVar("T")
 
@@ -31,7 +31,7 @@ class SqliteStore:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._mark = Mark(path)
+        self._mark = SqliteMark(path)
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._connection: sqlite3.Connection | None = None
         self._files: list[tuple[int, int] | None] = []
@@ -49,7 +49,7 @@ class SqliteStore:
         bounds = [bound for keys in ranges for bound in (keys.start, keys.end)]
         return await self._run(lambda database: dict(database.execute(query, bounds)))
 
-    async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
+    async def swap(self, key: str, old: bytes | None, new: bytes, write: StoreWrite) -> bytes | None:
         def transaction(database: sqlite3.Connection) -> bytes | None:
             with database:
                 database.execute("BEGIN IMMEDIATE")

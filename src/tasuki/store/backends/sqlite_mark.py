@@ -18,7 +18,7 @@ from tasuki.private_files import create_for_folders_owner
 _CONTENT = struct.Struct("<QQ")  # the count, and when the database's own file was last written
 
 
-class Mark:
+class SqliteMark:
     def __init__(self, database: Path) -> None:
         self._database = database
         self._file = Path(f"{database}-mark")

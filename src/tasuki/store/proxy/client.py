@@ -14,8 +14,8 @@ import structlog
 
 from tasuki.child_processes import progress_of
 from tasuki.errors import UnavailableError
-from tasuki.store.backends.interface import MAX_WRITE_BYTES, KeyRange, Usage, Write
-from tasuki.store.proxy.messages import BEAT_EVERY_S, Answer, Beat, Call, Part, Pipe
+from tasuki.store.backends.interface import MAX_WRITE_BYTES, KeyRange, StoreWrite, Usage
+from tasuki.store.proxy.messages import BEAT_EVERY_S, Pipe, ProxyAnswer, ProxyBeat, ProxyCall, ScanPart
 
 STANDS_STILL_AFTER_LOOKS = 8
 """A replacement must be up well within `Timing.silence_s`, or the leader loses its term."""
@@ -29,7 +29,7 @@ class ProxiedStore:
 
     def __init__(self, url: str, name: str) -> None:
         self._command = sys.executable, "-P", "-m", __name__.rpartition(".")[0], name, url
-        self._proxy: _Proxy | None = None
+        self._proxy: _ProxyProcess | None = None
 
     @property
     def pid(self) -> int | None:
@@ -44,7 +44,7 @@ class ProxiedStore:
     async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
         return cast(dict[str, bytes], await self._call("scan_several", ranges))
 
-    async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
+    async def swap(self, key: str, old: bytes | None, new: bytes, write: StoreWrite) -> bytes | None:
         return cast(bytes | None, await self._call("swap", key, old, new, write))
 
     async def silent_members(self, timeout_s: float) -> list[str]:
@@ -67,7 +67,7 @@ class ProxiedStore:
     async def _call(self, method: str, *arguments: object, **options: object) -> object:
         if self._proxy is None or self._proxy.has_ended:
             try:
-                self._proxy = _Proxy(self._command)
+                self._proxy = _ProxyProcess(self._command)
             except OSError as error:
                 raise UnavailableError(f"The store's proxy does not start: {error}.") from error
         return await self._proxy.call(method, arguments, options)
@@ -79,7 +79,7 @@ class _Awaited:
     pairs: dict[str, bytes] = field(default_factory=dict)
 
 
-class _Proxy:
+class _ProxyProcess:
     """One process, from its start until it is lost."""
 
     def __init__(self, command: Sequence[str]) -> None:
@@ -106,7 +106,7 @@ class _Proxy:
         try:
             await self._is_connected.wait()
             if not self.has_ended:
-                self._pipe.send(Call(number, method, arguments, options))
+                self._pipe.send(ProxyCall(number, method, arguments, options))
             outcome = await awaited.answer
         finally:
             del self._awaited[number]
@@ -148,11 +148,11 @@ class _Proxy:
             if used_s - used_at_first_s > _MOST_SILENT_WORK_S:
                 return
 
-    def _hear(self, message: Part | Answer | Beat) -> None:
+    def _hear(self, message: ScanPart | ProxyAnswer | ProxyBeat) -> None:
         self._messages += 1
-        if isinstance(message, Beat) or (awaited := self._awaited.get(message.number)) is None:
+        if isinstance(message, ProxyBeat) or (awaited := self._awaited.get(message.number)) is None:
             return
-        if isinstance(message, Part):
+        if isinstance(message, ScanPart):
             awaited.pairs |= message.pairs
         elif not awaited.answer.done():
             awaited.answer.set_result(message.outcome)

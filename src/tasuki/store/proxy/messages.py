@@ -9,7 +9,7 @@ BEAT_EVERY_S = 0.1
 _LENGTH_BYTES = 4
 
 
-class Call(NamedTuple):
+class ProxyCall(NamedTuple):
     """Call a method of `Store`."""
 
     number: int
@@ -18,21 +18,21 @@ class Call(NamedTuple):
     options: Mapping[str, object]
 
 
-class Part(NamedTuple):
+class ScanPart(NamedTuple):
     """Some pairs of a scan's result. Other calls' answers go in between the parts."""
 
     number: int
     pairs: dict[str, bytes]
 
 
-class Answer(NamedTuple):
+class ProxyAnswer(NamedTuple):
     """What a call has returned or raised. For a scan, that is its last pairs."""
 
     number: int
     outcome: object
 
 
-class Beat(NamedTuple):
+class ProxyBeat(NamedTuple):
     """The proxy is alive, and a call still waits for the store."""
 
 
@@ -65,7 +65,7 @@ class Pipe(asyncio.Protocol):
             del unread[:end]
             self._on_message(message)
 
-    def send(self, message: Call | Part | Answer | Beat) -> None:
+    def send(self, message: ProxyCall | ScanPart | ProxyAnswer | ProxyBeat) -> None:
         if not self._transport.is_closing():
             body = pickle.dumps(message, pickle.HIGHEST_PROTOCOL)
             self._transport.write(len(body).to_bytes(_LENGTH_BYTES) + body)

@@ -17,7 +17,7 @@ from tasuki.errors import TasukiError, UnavailableError
 from tasuki.grpc_channel import CONNECTION_FAILURES, NodeChannel
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
-from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Extern, Inventory, InventoryQuery, Query
+from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Inventory, InventoryQuery, NodeChange, Query
 from tasuki.wire.p4runtime.service import ElectionId, Method
 from tasuki.wire.peers import require_listener
 from tasuki.wire.security import client_context
@@ -120,7 +120,7 @@ class NodeClient:
             renewal = any_pb2.Any(type_url=service.CREDENTIAL_URL, value=value)
             await self._stream.send_message(p4r.StreamMessageRequest(other=renewal))
 
-    async def write_on_stream(self, change: Change) -> None:
+    async def write_on_stream(self, change: NodeChange) -> None:
         """Like `write`, at a fifth of the cost.
 
         Call it once at a time, while another task calls `receive`.
@@ -131,7 +131,7 @@ class NodeClient:
         if code:
             raise service.error_of(Status(code), message)
 
-    async def write(self, change: Change) -> None:
+    async def write(self, change: NodeChange) -> None:
         request = p4r.WriteRequest(
             device_id=self._device_id,
             election_id=self._election_id.encode(),

@@ -22,7 +22,7 @@ T = TypeVar("T")
 REPORT_URL = "tasuki/report"
 FEED_URL = "tasuki/feed"
 CHANGE_URL = "tasuki/change"
-"""A `Change`, and its outcome: a gRPC status code and a message."""
+"""A `NodeChange`, and its outcome: a gRPC status code and a message."""
 PROBE_URL = "tasuki/probe"
 LEAVING_URL = "tasuki/leaving"
 """Follows a node's last report. The controller hangs up, and the node then knows that it has been read."""
@@ -80,7 +80,7 @@ class Inventory:
 
 
 @dataclass(frozen=True, slots=True)
-class Change:
+class NodeChange:
     """One Write. It is void for any other boot, and after a higher revision.
 
     Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open. `senders`
@@ -110,7 +110,7 @@ class Change:
 
 @dataclass(frozen=True, slots=True)
 class DeviceConfig:
-    """The `p4_device_config` of a pipeline, void as a `Change` is. `programs` are by digest."""
+    """The `p4_device_config` of a pipeline, void as a `NodeChange` is. `programs` are by digest."""
 
     boot: str
     revision: int
@@ -118,22 +118,22 @@ class DeviceConfig:
     programs: Mapping[str, bytes]
 
 
-class _Query(msgspec.Struct, frozen=True, tag=True):
+class _ExternQuery(msgspec.Struct, frozen=True, tag=True):
     """Answers are JSON, unless they say otherwise."""
 
 
-class InventoryQuery(_Query, frozen=True):
+class InventoryQuery(_ExternQuery, frozen=True):
     """Answered with an `Inventory`, once any change under way has ended."""
 
 
-class CountersQuery(_Query, frozen=True):
+class CountersQuery(_ExternQuery, frozen=True):
     """Answered with `Counters`: all, or `only` some arrays, and of each the cells that are listed, if any."""
 
     segment: str
     only: Mapping[str, tuple[int, ...] | None] | None = None
 
 
-class HitsQuery(_Query, frozen=True):
+class HitsQuery(_ExternQuery, frozen=True):
     """Answered with `Hits`: of some `cells` in each replica that runs, or of all cells in `only_replica`."""
 
     segment: str
@@ -142,14 +142,14 @@ class HitsQuery(_Query, frozen=True):
     only_replica: int | None = None
 
 
-class OfferOrder(_Query, frozen=True):
+class OfferOrder(_ExternQuery, frozen=True):
     """Answered with the cells of each direct counter that have counted, for a `sweep` to choose from."""
 
     segment: str
     sweep: str
 
 
-class ForgetOrder(_Query, frozen=True):
+class ForgetOrder(_ExternQuery, frozen=True):
     """Has a segment drop the given cells, if it offered them to this sweep and they were not read since."""
 
     segment: str
@@ -157,7 +157,7 @@ class ForgetOrder(_Query, frozen=True):
     cells: Mapping[str, tuple[int, ...]]
 
 
-class ReplacedRowsOrder(_Query, frozen=True):
+class ReplacedRowsOrder(_ExternQuery, frozen=True):
     """Ends the counting for the rows that a revision has replaced. Answered with their `Counters`."""
 
     segment: str
@@ -168,7 +168,7 @@ class ReplacedRowsOrder(_Query, frozen=True):
 AboutCounters = CountersQuery | HitsQuery | OfferOrder | ForgetOrder | ReplacedRowsOrder
 
 
-class RegisterQuery(_Query, frozen=True):
+class RegisterQuery(_ExternQuery, frozen=True):
     """Answered with the `NextPage` from `start` on, by any switch that holds a register."""
 
     register_id: str
@@ -191,15 +191,15 @@ class NextPage(msgspec.Struct, frozen=True):
     orders: tuple[OrderId, ...] = ()
 
 
-class CaptureQuery(_Query, frozen=True):
-    """Answered with a list of `CapturedPacket`."""
+class CaptureQuery(_ExternQuery, frozen=True):
+    """Answered with a list of `LinkPacket`."""
 
     neighbour: str
     seconds: float
     most_packets: int
 
 
-class OwnerQuery(_Query, frozen=True):
+class OwnerQuery(_ExternQuery, frozen=True):
     """Answered with the `NextPage` from `start` up to `stop`, by a generation's owner of a register."""
 
     register_id: str
@@ -216,7 +216,7 @@ class Fill(NamedTuple):
     value: str
 
 
-class FillOrder(_Query, frozen=True):
+class FillOrder(_ExternQuery, frozen=True):
     """Has a generation's owner of a register write to it, unless the register has had this `order`.
 
     `settled` names earlier orders that are settled by now.
@@ -229,7 +229,7 @@ class FillOrder(_Query, frozen=True):
     settled: tuple[int, ...] = ()
 
 
-class RestoreOrder(_Query, frozen=True):
+class RestoreOrder(_ExternQuery, frozen=True):
     """Gives a switch a part of a register's stored snapshot, ahead of the generation that starts with it."""
 
     register: Register
@@ -237,7 +237,7 @@ class RestoreOrder(_Query, frozen=True):
     part: Snapshot
 
 
-class PacketOutOrder(_Query, frozen=True):
+class PacketOutOrder(_ExternQuery, frozen=True):
     """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`."""
 
     deployment: str
@@ -245,7 +245,7 @@ class PacketOutOrder(_Query, frozen=True):
     vni: int | None = None
 
 
-class NumberedPacketsOrder(_Query, frozen=True):
+class NumberedPacketsOrder(_ExternQuery, frozen=True):
     """Has an endpoint send in by a CPU port those of a sender's frames that cannot have entered before.
 
     No frame enters unless it was `made_for` the present entrance. The frames before `fresh_from` may have
@@ -259,13 +259,13 @@ class NumberedPacketsOrder(_Query, frozen=True):
     fresh_from: int
 
 
-class PacketCountsQuery(_Query, frozen=True):
+class PacketCountsQuery(_ExternQuery, frozen=True):
     """Asks for one deployment's part of the `counts` that the node would report now."""
 
     deployment: str
 
 
-class SampleOrder(_Query, frozen=True):
+class SampleOrder(_ExternQuery, frozen=True):
     """Takes what a deployment's segments have been seen to do, as a list of `SegmentRun`."""
 
     deployment: str
@@ -273,37 +273,37 @@ class SampleOrder(_Query, frozen=True):
     with_outputs: bool = False
 
 
-class QueueOrder(_Query, frozen=True):
+class QueueOrder(_ExternQuery, frozen=True):
     """Says which roles listen to a deployment's packet-ins and digests, and how far one of them has read.
 
-    The answer is that role's next `Batch`, for which the node waits up to `wait_s`.
+    The answer is that role's next `ListenerBatch`, for which the node waits up to `wait_s`.
     """
 
     deployment: str
     stamp: controller_queue.Stamp
     listeners: frozenset[str]
-    reading: controller_queue.Reading | None = None
+    reading: controller_queue.QueueReading | None = None
     wait_s: float = 0.0
 
 
-class HandOverOrder(_Query, frozen=True):
+class HandOverOrder(_ExternQuery, frozen=True):
     """Moves a leaving node's queues to the store. The answer is the `SavedQueue` that it fetches, if any."""
 
     steps: controller_queue.HandOver
 
 
-class RecableOrder(_Query, frozen=True):
+class RecableOrder(_ExternQuery, frozen=True):
     """Tells a node its part of a fabric that has changed, and where the added nodes are that it needs."""
 
     cabling: Cabling
     added: Mapping[str, NodeAddresses]
 
 
-class PrepareBanksOrder(_Query, frozen=True):
+class PrepareBanksOrder(_ExternQuery, frozen=True):
     """Has a switch parse banks for this pipeline, in its outage or later. The answer says if it has.
 
-    The switch takes other changes meanwhile, and does not install the banks yet. The `Change` that adds them
-    need not bring their contents. A `Change` that removes them discards them.
+    The switch takes other changes meanwhile, and does not install the banks yet. The `NodeChange` that adds
+    them need not bring their contents. A `NodeChange` that removes them discards them.
     """
 
     pipeline: int
@@ -345,7 +345,7 @@ Counters = Mapping[str, Mapping[int, tuple[int, int]]]
 
 
 @dataclass(frozen=True, slots=True)
-class CapturedPacket:
+class LinkPacket:
     """`data` is all that the packet had on the link: its tag, its carried values and the tenant's frame."""
 
     time_s: float
@@ -363,7 +363,7 @@ def unpack(data: bytes, kind: type[T] | Any) -> T:
         raise InputError(f"The request holds a malformed value: {error}.") from error
 
 
-def encode_change(change: Change) -> list[p4r.Update]:
+def encode_change(change: NodeChange) -> list[p4r.Update]:
     insert, modify, delete = p4r.Update.INSERT, p4r.Update.MODIFY, p4r.Update.DELETE
     steps = [
         (modify, Extern.REVISION, pack((change.boot, change.revision))),
@@ -386,7 +386,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
 
-def decode_change(updates: Iterable[p4r.Update]) -> Change:
+def decode_change(updates: Iterable[p4r.Update]) -> NodeChange:
     values: dict[tuple[int, int], list[bytes]] = {}
     for update in updates:
         extern = update.entity.extern_entry
@@ -399,7 +399,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
     if len(revisions) != 1:
         raise InputError("A write must name the node's boot and a revision, once.")
     commits = take(p4r.Update.MODIFY, Extern.COMMITS, dict[str, tuple[int, ...]])
-    change = Change(
+    change = NodeChange(
         boot=revisions[0][0],
         revision=revisions[0][1],
         remove_generations=frozenset(take(p4r.Update.DELETE, Extern.ROUTES, int)),

@@ -134,7 +134,7 @@ class _Orchestrator:
 
 
 @dataclass(eq=False, slots=True)
-class _Session:
+class _RelayedStream:
     """A controller's stream, which outlasts the relay's streams to leaders. None in a queue marks its end.
 
     `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before them.
@@ -243,7 +243,7 @@ class Relay:
         self._good_token: str | None = None
         self._searching = asyncio.Lock()
         self._watching: asyncio.Task[None] | None = None
-        self._sessions: set[_Session] = set()
+        self._sessions: set[_RelayedStream] = set()
         self._has_no_sessions = asyncio.Event()
         self._streams_metadata: Metadata | None = None
         self._is_closed = False
@@ -299,7 +299,7 @@ class Relay:
         else:
             await self._forward_request(method, call, metadata, first_sent_s)
 
-    async def _watch_ports(self, call: Call, metadata: Metadata, ports: subscriptions.Ports) -> None:
+    async def _watch_ports(self, call: Call, metadata: Metadata, ports: subscriptions.PortNumbers) -> None:
         async def attempt() -> None:
             async with (
                 self._at_leader(metadata) as leader,
@@ -344,7 +344,7 @@ class Relay:
     # Streams
 
     async def _forward_stream(self, call: Call, metadata: Metadata) -> None:
-        session = _Session()
+        session = _RelayedStream()
         session.is_in_place.set()
         self._sessions.add(session)
         self._has_no_sessions.clear()
@@ -368,14 +368,14 @@ class Relay:
         finally:
             self._forget(session)
 
-    def _forget(self, session: _Session) -> None:
+    def _forget(self, session: _RelayedStream) -> None:
         """Note that a session will never join a leader again."""
         self._sessions.discard(session)
         if not self._sessions:
             self._has_no_sessions.set()
         session.is_in_place.set()
 
-    async def _join(self, session: _Session, metadata: Metadata) -> None:
+    async def _join(self, session: _RelayedStream, metadata: Metadata) -> None:
         """Carry a session's messages to and from the present leader, until either end stops."""
         if session.has_ended and not session.unconfirmed:
             return
@@ -490,13 +490,13 @@ async def _patiently(
         await asyncio.sleep(_RETRY_AFTER_S)
 
 
-async def _hear(call: Call, session: _Session) -> None:
+async def _hear(call: Call, session: _RelayedStream) -> None:
     while (request := await calls.receive(call)) is not None:
         await session.requests.put(request)
     await session.requests.put(None)
 
 
-async def _speak(call: Call, session: _Session) -> None:
+async def _speak(call: Call, session: _RelayedStream) -> None:
     while True:
         responses, positions = await session.responses.get()
         for response in responses:
@@ -507,7 +507,7 @@ async def _speak(call: Call, session: _Session) -> None:
         session.responses.task_done()
 
 
-async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asyncio.Event) -> None:
+async def _exchange(session: _RelayedStream, upstream: Stream[bytes, bytes], lost: asyncio.Event) -> None:
     """The answer to a repeated bid, and an awaited primary's return, are passed on only if they are news."""
     is_resuming, packets_to_repeat = session.standing is not None, list(session.unconfirmed)
 

@@ -75,7 +75,7 @@ class CounterView:
             yield p4r.CounterEntry(counter_id=self.id, index=p4r.Index(index=index), data=data)
 
 
-class Schema:
+class NodeSchema:
     """The same programs, in the same order, always get the same ids."""
 
     def __init__(self, name: str, programs: Mapping[str, p4.Program]) -> None:

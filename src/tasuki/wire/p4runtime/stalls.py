@@ -18,7 +18,7 @@ _SILENT_LOOKS = 10
 _stalled_at_bytes: weakref.WeakKeyDictionary[Connection, int] = weakref.WeakKeyDictionary()
 
 
-class _Watch:
+class _StallWatch:
     def __init__(self, stream: Stream, stall: asyncio.Timeout) -> None:
         self._stream, self._stall, self._loop = stream, stall, asyncio.get_running_loop()
         self.timer = self._loop.call_soon(self._look, -1, 0)
@@ -39,7 +39,7 @@ async def unless_stalled(stream: Stream) -> AsyncIterator[None]:
     """Raise UNAVAILABLE if the block waits for the rest of a message on a connection that has stalled."""
     try:
         async with asyncio.timeout(None) as stall:
-            watch = _Watch(stream, stall)
+            watch = _StallWatch(stream, stall)
             yield
     except TimeoutError:
         raise GRPCError(Status.UNAVAILABLE, "The request stopped arriving. Send it again.") from None

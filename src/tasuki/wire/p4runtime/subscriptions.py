@@ -31,7 +31,7 @@ OF_EVERY_PORT = gnmi.SubscribeRequest(
 """What a relay asks of each leader."""
 
 
-class Ports:
+class PortNumbers:
     """`numbers` is None until they are first known."""
 
     def __init__(self) -> None:
@@ -63,7 +63,7 @@ class Ports:
 
 
 @dataclass(slots=True)
-class _Watch:
+class _WatchedPath:
     """One path of a stream. Changes are sent every `sample_s`, or at once if that is None.
 
     All values are sent every `repeat_s`. `told` has the ports that the subscriber knows of.
@@ -77,7 +77,7 @@ class _Watch:
     next_repeat_s: float = math.inf
 
     @classmethod
-    def of(cls, selection: Selection, asked: gnmi.Subscription) -> "_Watch":
+    def of(cls, selection: Selection, asked: gnmi.Subscription) -> "_WatchedPath":
         heartbeat_s = _seconds(asked.heartbeat_interval) if asked.heartbeat_interval else math.inf
         if asked.mode != gnmi.SubscriptionMode.SAMPLE:
             return cls(selection, None, heartbeat_s)
@@ -106,16 +106,16 @@ class _Watch:
             yield self.selection.values(shown)
 
 
-async def serve(call: Call, keep_current: Callable[[Ports], Coroutine[None, None, None]]) -> None:
+async def serve(call: Call, keep_current: Callable[[PortNumbers], Coroutine[None, None, None]]) -> None:
     """`keep_current` notes the ports whenever they change, until it is cancelled or raises."""
     request = calls.parse(gnmi.SubscribeRequest, await calls.receive_request(call))
     if not request.subscribe.subscription:
         raise invalid("A subscription begins with a list of paths.")
-    asked, ports = request.subscribe, Ports()
+    asked, ports = request.subscribe, PortNumbers()
     selections = interfaces.select(asked.prefix, [each.path for each in asked.subscription], asked.encoding)
     mode, updates_only = asked.mode, asked.updates_only
     is_a_stream = mode == gnmi.SubscriptionList.STREAM
-    watches = list(map(_Watch.of, selections, asked.subscription)) if is_a_stream else []
+    watches = list(map(_WatchedPath.of, selections, asked.subscription)) if is_a_stream else []
     del request, asked  # The call may last, and a parsed message is large.
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -128,14 +128,16 @@ async def serve(call: Call, keep_current: Callable[[Ports], Coroutine[None, None
                 if not calls.parse(gnmi.SubscribeRequest, encoded).HasField("poll"):
                     raise invalid("After its list of paths, a subscription that polls sends only polls.")
                 keeping.cancel()  # What it has noted may be from before an edit that is live by now.
-                keeping = tasks.create_task(keep_current(ports := Ports()))
+                keeping = tasks.create_task(keep_current(ports := PortNumbers()))
                 await _send_all(call, () if updates_only else selections, await ports.present())
             keeping.cancel()
     except ExceptionGroup as errors:
         raise calls.first_of(errors) from None
 
 
-async def _stream(call: Call, watches: Sequence[_Watch], ports: Ports, first: frozenset[int]) -> None:
+async def _stream(
+    call: Call, watches: Sequence[_WatchedPath], ports: PortNumbers, first: frozenset[int]
+) -> None:
     now_s = time.monotonic()
     for watch in watches:
         watch.begin(first, now_s)

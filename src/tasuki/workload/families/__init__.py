@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from functools import partial
 
 from tasuki.workload.families import chains, modular, planted, tangled
-from tasuki.workload.families.family import Family, Tenant, Version
+from tasuki.workload.families.family import Family, FamilyTenant, FamilyVersion
 
 FAMILIES: Mapping[str, Family] = {
     "modular": Family(modular.versions),
@@ -20,4 +20,4 @@ FAMILIES: Mapping[str, Family] = {
 }
 DEFAULT_FAMILY = "modular"
 
-__all__ = ["DEFAULT_FAMILY", "FAMILIES", "Family", "Tenant", "Version"]
+__all__ = ["DEFAULT_FAMILY", "FAMILIES", "Family", "FamilyTenant", "FamilyVersion"]

@@ -12,7 +12,7 @@ SHARE_OF_ENTRY_EDITS = 0.5
 
 
 @dataclass(frozen=True, slots=True)
-class Tenant:
+class FamilyTenant:
     """A tenant that wants a program of about `tables` tables.
 
     `edits` are the positions of its edits among all tenants'.
@@ -29,7 +29,7 @@ class Tenant:
 
 
 @dataclass(frozen=True, slots=True)
-class Version:
+class FamilyVersion:
     """One version of a tenant's deployment. All versions have the same `packets`.
 
     `files` go beside the program, by their suffix. One with the suffix `.json` is the program itself.
@@ -42,7 +42,7 @@ class Version:
     files: Mapping[str, bytes] = field(default_factory=dict)
 
 
-def _as_drawn(tenants: Sequence[Tenant], _: Fabric) -> Sequence[Tenant]:
+def _as_drawn(tenants: Sequence[FamilyTenant], _: Fabric) -> Sequence[FamilyTenant]:
     return tenants
 
 
@@ -54,6 +54,6 @@ class Family:
     are attached to the fabric.
     """
 
-    versions: Callable[[Tenant, Fabric, Random], Iterator[Version]]
-    attach: Callable[[Sequence[Tenant], Fabric], Sequence[Tenant]] = _as_drawn
+    versions: Callable[[FamilyTenant, Fabric, Random], Iterator[FamilyVersion]]
+    attach: Callable[[Sequence[FamilyTenant], Fabric], Sequence[FamilyTenant]] = _as_drawn
     needs_p4c: bool = False

@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 from random import Random
 
 from tasuki import p4
-from tasuki.workload.programs import Flow, headers
+from tasuki.workload.programs import ExpectedFlow, headers
 
 _SITE_IDENTIFIERS = ("next_hop", "pool", "backend")
 _IDENTIFIERS_PER_SITE = 8
@@ -25,7 +25,12 @@ _Key = tuple[int, ...]
 
 
 def learn_entries(
-    program: p4.Program, flows: Sequence[Flow], *, seed: int, salts: Mapping[str, int], hit_rate: float
+    program: p4.Program,
+    flows: Sequence[ExpectedFlow],
+    *,
+    seed: int,
+    salts: Mapping[str, int],
+    hit_rate: float,
 ) -> p4.Entries:
     """The same arguments give the same entries. Another salt gives that table other rows.
 
@@ -59,7 +64,7 @@ class _Learner(p4.Interpreter):
         self._missed: dict[str, set[_Key]] = defaultdict(set)
         self._to_port, self._may_deny = 0, False
 
-    def learn(self, flow: Flow, *, may_deny: bool) -> None:
+    def learn(self, flow: ExpectedFlow, *, may_deny: bool) -> None:
         self._to_port, self._may_deny = flow.to_port, may_deny
         self.process(*flow.packet)
 

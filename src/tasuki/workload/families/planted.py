@@ -24,10 +24,10 @@ from tasuki import p4
 from tasuki.fabric import TAG_BYTES, Fabric, SwitchModel, needs_of, pack
 from tasuki.p4 import Assign, Field, Param, op
 from tasuki.workload.families import records
-from tasuki.workload.families.family import Tenant, Version
+from tasuki.workload.families.family import FamilyTenant, FamilyVersion
 from tasuki.workload.families.learning import learn_entries, resalted
 from tasuki.workload.programs import control, headers
-from tasuki.workload.programs.control import Apply
+from tasuki.workload.programs.control import AppliedRows
 from tasuki.workload.programs.draft import NOTHING
 from tasuki.workload.vectors import Packet
 
@@ -50,7 +50,7 @@ class WrongAnswerError(Exception):
 
 
 @dataclass(frozen=True, slots=True)
-class Answer:
+class PlantedAnswer:
     """The tables of each segment, and the bytes between any two. The demand can go by `route`, if any."""
 
     carried_bytes: int
@@ -58,7 +58,7 @@ class Answer:
     route: tuple[str, ...]
 
 
-def versions(tenant: Tenant, fabric: Fabric, random: Random) -> Iterator[Version]:
+def versions(tenant: FamilyTenant, fabric: Fabric, random: Random) -> Iterator[FamilyVersion]:
     """Only the entries are edited, so that the answer stays."""
     flows = records.draw_record_flows(tenant.service, random)
     packets, salts = [flow.packet for flow in flows], dict[str, int]()
@@ -70,16 +70,16 @@ def versions(tenant: Tenant, fabric: Fabric, random: Random) -> Iterator[Version
     weave = _Weave(carried_bytes, depth, _count_segments(tenant), random)
     program = weave.program(_shuffled([table for tables in weave.segments for table in tables], random))
     names = tuple(tuple(table.name for table in tables) for tables in weave.segments)
-    files = {ANSWER_SUFFIX: msgspec.json.encode(Answer(carried_bytes, names, tenant.route))}
+    files = {ANSWER_SUFFIX: msgspec.json.encode(PlantedAnswer(carried_bytes, names, tenant.route))}
     while True:
         salts[_LAST_TABLE] = random.getrandbits(32)
         entries = learn_entries(program, flows, seed=tenant.seed, salts=salts, hit_rate=1.0)
         _verify(weave, p4.Interpreter(program, entries), packets, model, carried_bytes)
-        yield Version(program, entries, packets, files=files)
+        yield FamilyVersion(program, entries, packets, files=files)
         salts = resalted(salts, program, random)
 
 
-def _count_segments(tenant: Tenant) -> int:
+def _count_segments(tenant: FamilyTenant) -> int:
     return max(2, round(tenant.tables / _TABLES_PER_SEGMENT))
 
 
@@ -112,8 +112,8 @@ class _Weave:
         return p4.Program(
             headers.declare(self._bits, records.WIRE),
             p4.Parser(start.name, {start.name: start}),
-            control.lower(tuple(map(Apply, tables))),
-            p4.Pipeline(),
+            control.lower(tuple(map(AppliedRows, tables))),
+            p4.ControlFlow(),
             deparser=tuple(records.WIRE),
         )
 
@@ -200,7 +200,7 @@ def _verify(
             raise WrongAnswerError(f"the segment of {tables[0].name} does not fit a switch")
         chain.append(p4.Interpreter(segment, whole.entries))
     for port, frame in packets:
-        outcome = p4.Outcome(port, frame)
+        outcome = p4.PacketOutcome(port, frame)
         for switch in chain:
             if len(outcome.frame) > len(frame) + carried_bytes:
                 raise WrongAnswerError(f"a packet carries more than {carried_bytes} bytes")
@@ -236,7 +236,7 @@ def _segment_program(
     )
 
 
-def plant_routes(tenants: Sequence[Tenant], fabric: Fabric) -> list[Tenant]:
+def plant_routes(tenants: Sequence[FamilyTenant], fabric: Fabric) -> list[FamilyTenant]:
     """Gives each tenant one demand, and the least `max_hops` for which a route of its own is left.
 
     Every switch of that route can host a segment, and is on no other tenant's. A tenant with no such route

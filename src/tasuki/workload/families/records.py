@@ -6,7 +6,7 @@ from random import Random
 from tasuki import p4
 from tasuki.fabric import Service
 from tasuki.p4 import Field
-from tasuki.workload.programs import Flow, headers
+from tasuki.workload.programs import ExpectedFlow, headers
 from tasuki.workload.programs.headers import LAYOUTS, pack
 from tasuki.workload.vectors import Packet
 
@@ -25,7 +25,7 @@ _PAYLOAD = bytes(16)
 _HOSTS = (0x0105, 0x0117, 0x2209, 0x4003)
 
 
-def draw_record_flows(service: Service, random: Random) -> list[Flow]:
+def draw_record_flows(service: Service, random: Random) -> list[ExpectedFlow]:
     """Some flows for each pair in the demand. Their source ports differ in the low `FLOW_BITS`."""
     pairs = [demand for demand in service.demand for _ in range(_FLOWS_PER_PAIR)]
     numbers = random.sample(range(1 << headers.FLOW_BITS), len(pairs))
@@ -47,7 +47,7 @@ def draw_record_flows(service: Service, random: Random) -> list[Flow]:
             dst=headers.address("ipv4", demand.to_port, random.choice(_HOSTS)),
         )
         link = pack(WIRE["ethernet"], dst=2 << 40, src=2 << 40 | demand.from_port, type=headers.TYPE_IPV4)
-        flows.append(Flow(Packet(demand.from_port, link + network + body), demand.to_port))
+        flows.append(ExpectedFlow(Packet(demand.from_port, link + network + body), demand.to_port))
     return flows
 
 

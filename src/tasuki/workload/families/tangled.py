@@ -17,10 +17,10 @@ from tasuki import p4
 from tasuki.fabric import Fabric
 from tasuki.p4 import Assign, Const, Field, Param, op
 from tasuki.workload.families import records
-from tasuki.workload.families.family import SHARE_OF_ENTRY_EDITS, Tenant, Version
+from tasuki.workload.families.family import SHARE_OF_ENTRY_EDITS, FamilyTenant, FamilyVersion
 from tasuki.workload.families.learning import learn_entries, resalted
 from tasuki.workload.programs import control, headers
-from tasuki.workload.programs.control import Apply, Block, Branch
+from tasuki.workload.programs.control import AppliedRows, Block, Branch
 from tasuki.workload.programs.draft import NOTHING
 
 _WIDTHS = (1, 1, 2, 3, 6, 8, 8, 10, 12, 16, 16, 16, 20, 24, 32, 32, 48)
@@ -35,16 +35,16 @@ _COUNTS = p4.Array("flow_packets", "register", 1 << headers.FLOW_BITS, 32)
 _SIGNATURE = "signature"
 
 
-def versions(tenant: Tenant, _: Fabric, random: Random, *, guarded: bool) -> Iterator[Version]:
+def versions(tenant: FamilyTenant, _: Fabric, random: Random, *, guarded: bool) -> Iterator[FamilyVersion]:
     flows = records.draw_record_flows(tenant.service, random)
     packets, salts = [flow.packet for flow in flows], dict[str, int]()
-    author, stateful = _Author(random), random.random() < 0.5
+    author, stateful = _TangleAuthor(random), random.random() < 0.5
     body = author.body(tenant.tables, stateful=stateful)
     program = author.program(body, guarded=guarded)
     while True:
         salts[_SIGNATURE] = random.getrandbits(32)
         entries = learn_entries(program, flows, seed=tenant.seed, salts=salts, hit_rate=_HIT_RATE)
-        yield Version(program, entries, packets, records.COUNT_AT if stateful else None)
+        yield FamilyVersion(program, entries, packets, records.COUNT_AT if stateful else None)
         if random.random() < SHARE_OF_ENTRY_EDITS:
             salts = resalted(salts, program, random)
         else:
@@ -59,7 +59,7 @@ class _Topic(NamedTuple):
     result: Field
 
 
-class _Author:
+class _TangleAuthor:
     """`_shared` are the values that any topic may read. Topics replace them now and then."""
 
     def __init__(self, random: Random) -> None:
@@ -68,7 +68,7 @@ class _Author:
         self._shared: list[Field] = []
 
     def body(self, tables: int, *, stateful: bool) -> Block:
-        random, steps = self._random, list[Apply | Branch]()
+        random, steps = self._random, list[AppliedRows | Branch]()
         for _ in range(_SHARED_VALUES):
             value = self._new_value()
             steps.append(self._look_up([random.choice(_MATCHED), *self._shared[-1:]], value))
@@ -93,7 +93,7 @@ class _Author:
         chosen = self._random.choice([step for step in control.applies(body) if step.table.keys]).table
         size = chosen.max_size * 2 if chosen.max_size < 4096 else chosen.max_size // 2
         resized = replace(chosen, max_size=size)
-        return control.rewrite(body, lambda step: Apply(resized) if step.table is chosen else step)
+        return control.rewrite(body, lambda step: AppliedRows(resized) if step.table is chosen else step)
 
     def program(self, body: Block, *, guarded: bool) -> p4.Program:
         if guarded:
@@ -110,8 +110,8 @@ class _Author:
         return p4.Program(
             headers.declare(self._metadata_bits, records.WIRE),
             p4.Parser("ethernet", {state.name: state for state in states}),
-            control.lower((*body, Apply(records.routes()))),
-            control.lower((Apply(signature),)),
+            control.lower((*body, AppliedRows(records.routes()))),
+            control.lower((AppliedRows(signature),)),
             deparser=tuple(records.WIRE),
             arrays=dict.fromkeys(used, _COUNTS),
             checksums=headers.checksums()[:1],
@@ -119,7 +119,7 @@ class _Author:
 
     def _topic(self, tables: int) -> _Topic:
         """Draws a topic of `tables` tables. All that it computes shows in the packet."""
-        random, steps = self._random, list[Apply | Branch]()
+        random, steps = self._random, list[AppliedRows | Branch]()
         known = random.sample(self._shared, random.randint(2, 5))
         own: list[Field] = []
         pending: list[Field] = []
@@ -142,23 +142,23 @@ class _Author:
             steps.append(self._behind(random.choice(flags), step) if is_flagged else step)
         return _Topic((*steps, self._stir(pending or known)), random.choice(own or known))
 
-    def _in_turns(self, topics: Sequence[Block]) -> list[Apply | Branch]:
+    def _in_turns(self, topics: Sequence[Block]) -> list[AppliedRows | Branch]:
         """All the topics' steps, each topic's in order."""
         turns = [number for number, topic in enumerate(topics) for _ in topic]
         self._random.shuffle(turns)
         remaining = [iter(topic) for topic in topics]
         return [next(remaining[number]) for number in turns]
 
-    def _look_up(self, inputs: Sequence[Field], result: Field) -> Apply:
+    def _look_up(self, inputs: Sequence[Field], result: Field) -> AppliedRows:
         return self._table("look_up", inputs, self._bits(result), [Assign(result, Param(0))])
 
-    def _correct(self, inputs: Sequence[Field], value: Field) -> Apply:
+    def _correct(self, inputs: Sequence[Field], value: Field) -> AppliedRows:
         """On a hit, replaces an earlier result or adds to it."""
         ways: list[p4.Expression] = [Param(0), op("+", value, Param(0)), op("^", value, Param(0))]
         corrected = self._random.choice(ways)
         return self._table("correct", inputs, self._bits(value), [Assign(value, corrected)])
 
-    def _stir(self, inputs: Sequence[Field]) -> Apply:
+    def _stir(self, inputs: Sequence[Field]) -> AppliedRows:
         """Mixes the inputs into a word of the record. A hit may also rewrite a field that others match on."""
         word = self._random.choice(_WORDS)
         always = [Assign(word, op("+", op("^", word, op(">>", word, 3)), value)) for value in inputs[1:]]
@@ -175,25 +175,25 @@ class _Author:
         argument_bits: int,
         on_hit: Sequence[p4.Statement],
         on_miss: p4.Action = NOTHING,
-    ) -> Apply:
+    ) -> AppliedRows:
         kind: p4.MatchKind = "ternary" if self._random.random() < 0.25 else "exact"
         key_bits = sum(map(self._bits, inputs))
         size_bits = min(key_bits + 2, self._random.randint(8, 12 if kind == "ternary" else 16))
         hit = p4.Action("hit", (p4.Parameter("value", argument_bits),), tuple(on_hit))
         keys = dict.fromkeys(inputs, kind)
-        return Apply(records.table(self._name(stem), keys, [hit, on_miss], 1 << size_bits))
+        return AppliedRows(records.table(self._name(stem), keys, [hit, on_miss], 1 << size_bits))
 
-    def _behind(self, flag: Field, step: Apply) -> Branch:
+    def _behind(self, flag: Field, step: AppliedRows) -> Branch:
         return Branch(self._name("if"), op("==", flag, self._random.randrange(2)), (step,))
 
-    def _count_flow(self) -> Apply:
+    def _count_flow(self) -> AppliedRows:
         cell, count = op("&", Field("udp", "src"), _COUNTS.size - 1), Field("record", "count")
         body = (
             p4.ReadRegister(count, _COUNTS.name, cell),
             Assign(count, op("+", count, Const(1))),
             p4.WriteRegister(_COUNTS.name, cell, count),
         )
-        return Apply(records.table("count_flow", {}, [p4.Action("count", (), body)], 1))
+        return AppliedRows(records.table("count_flow", {}, [p4.Action("count", (), body)], 1))
 
     def _new_value(self) -> Field:
         field = Field(headers.META, self._name("value"))

@@ -7,6 +7,14 @@ Fields take their values from small *domains*, which entries and packets share, 
 
 from tasuki.workload.programs.design import Design, draw_design
 from tasuki.workload.programs.edits import edit_entries, edit_tables
-from tasuki.workload.programs.packets import Flow, draw_flows, draw_packets
+from tasuki.workload.programs.packets import ExpectedFlow, draw_flows, draw_packets
 
-__all__ = ["Design", "Flow", "draw_design", "draw_flows", "draw_packets", "edit_entries", "edit_tables"]
+__all__ = [
+    "Design",
+    "ExpectedFlow",
+    "draw_design",
+    "draw_flows",
+    "draw_packets",
+    "edit_entries",
+    "edit_tables",
+]

@@ -9,7 +9,7 @@ HIT, MISS = "hit", "miss"
 
 
 @dataclass(frozen=True, slots=True)
-class Apply:
+class AppliedRows:
     """A table with its rows. `arms` are by `HIT` and `MISS`, or else by action."""
 
     table: p4.Table
@@ -25,10 +25,10 @@ class Branch:
     otherwise: "Block" = ()
 
 
-Block = tuple[Apply | Branch, ...]
+Block = tuple[AppliedRows | Branch, ...]
 
 
-def applies(block: Block) -> Iterator[Apply]:
+def applies(block: Block) -> Iterator[AppliedRows]:
     for step in block:
         if isinstance(step, Branch):
             yield from applies(step.then + step.otherwise)
@@ -38,7 +38,7 @@ def applies(block: Block) -> Iterator[Apply]:
                 yield from applies(arm)
 
 
-def rewrite(block: Block, rule: Callable[[Apply], Apply]) -> Block:
+def rewrite(block: Block, rule: Callable[[AppliedRows], AppliedRows]) -> Block:
     return tuple(
         replace(step, then=rewrite(step.then, rule), otherwise=rewrite(step.otherwise, rule))
         if isinstance(step, Branch)
@@ -47,10 +47,10 @@ def rewrite(block: Block, rule: Callable[[Apply], Apply]) -> Block:
     )
 
 
-def lower(block: Block) -> p4.Pipeline:
+def lower(block: Block) -> p4.ControlFlow:
     nodes: list[p4.Node] = []
     start = _link(block, None, nodes)
-    return p4.Pipeline(start, {node.name: node for node in reversed(nodes)})
+    return p4.ControlFlow(start, {node.name: node for node in reversed(nodes)})
 
 
 def _link(block: Block, after: str | None, nodes: list[p4.Node]) -> str | None:
@@ -65,7 +65,9 @@ def _link(block: Block, after: str | None, nodes: list[p4.Node]) -> str | None:
     return after
 
 
-def _following(step: Apply, after: str | None, nodes: list[p4.Node]) -> str | p4.ByHit | p4.ByAction | None:
+def _following(
+    step: AppliedRows, after: str | None, nodes: list[p4.Node]
+) -> str | p4.ByHit | p4.ByAction | None:
     starts = {name: _link(arm, after, nodes) for name, arm in step.arms.items()}
     if not starts:
         return after

@@ -7,7 +7,7 @@ from tasuki import p4
 from tasuki.p4 import Field, op, valid
 from tasuki.workload.programs import control, features, headers, skeleton
 from tasuki.workload.programs.control import Block
-from tasuki.workload.programs.draft import Draft
+from tasuki.workload.programs.draft import ProgramDraft
 
 _MODULE_TABLES = (8, 30)
 _SKELETON_TABLES = 14
@@ -28,7 +28,7 @@ class Module:
 class Design:
     """All versions share `draft`, which only ever gains fields and arrays."""
 
-    draft: Draft
+    draft: ProgramDraft
     modules: tuple[Module, ...]
     egress: Block
     stateful: bool
@@ -70,7 +70,7 @@ class Design:
 
 def draw_design(tables: int, ports: tuple[int, ...], random: Random, *, stateful: bool) -> Design:
     """Draws a design of about `tables` tables."""
-    draft = Draft(ports, random)
+    draft = ProgramDraft(ports, random)
     modules = [Module(skeleton.intake(draft), fixed=True)]
     left = tables - _SKELETON_TABLES
     while left > 0:
@@ -83,7 +83,7 @@ def draw_design(tables: int, ports: tuple[int, ...], random: Random, *, stateful
     return Design(draft, tuple(modules), skeleton.dispatch(draft), stateful)
 
 
-def draw_module(draft: Draft, tables: int, *, stateful: bool) -> Module:
+def draw_module(draft: ProgramDraft, tables: int, *, stateful: bool) -> Module:
     """Draws a module.
 
     It leaves a result or two to later modules, and shows its unread results in the packet.
@@ -100,7 +100,7 @@ def draw_module(draft: Draft, tables: int, *, stateful: bool) -> Module:
     return Module(block, context)
 
 
-def _draw_block(draft: Draft, tables: int, nesting: int) -> Block:
+def _draw_block(draft: ProgramDraft, tables: int, nesting: int) -> Block:
     block: Block = ()
     while (left := tables - _count_tables(block)) > 0:
         if nesting and left > 3 and draft.chance(0.3):
@@ -114,7 +114,7 @@ def _draw_block(draft: Draft, tables: int, nesting: int) -> Block:
     return block
 
 
-def _draw_condition(draft: Draft) -> p4.Expression:
+def _draw_condition(draft: ProgramDraft) -> p4.Expression:
     parsed = valid(draft.random.choice(("tcp", "udp", "ipv4", "ipv6")))
     if draft.chance(0.3):
         return parsed

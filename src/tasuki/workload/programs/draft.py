@@ -7,7 +7,7 @@ from random import Random
 from tasuki import p4
 from tasuki.p4 import Field
 from tasuki.workload.programs import headers
-from tasuki.workload.programs.control import Apply, Block, Branch
+from tasuki.workload.programs.control import AppliedRows, Block, Branch
 
 NOTHING = p4.Action("NoAction")
 
@@ -20,7 +20,7 @@ _RECENT = 6
 Keys = Mapping[Field, p4.MatchKind]
 
 
-class Draft:
+class ProgramDraft:
     """`context` may be read anywhere. `results` are the present module's, and `unread` lack a reader."""
 
     def __init__(self, ports: tuple[int, ...], random: Random) -> None:
@@ -84,17 +84,17 @@ class Draft:
         body = (p4.Assign(target, p4.Param(index)) for index, target in enumerate(targets))
         return p4.Action(name, parameters, (*body, *also))
 
-    def step(self, stem: str, *body: p4.Statement) -> Apply:
+    def step(self, stem: str, *body: p4.Statement) -> AppliedRows:
         """Statements in an apply block, which p4c wraps in a table with no key."""
         name = self.name(stem)
-        return Apply(
+        return AppliedRows(
             p4.Table(name, (), (p4.Action(name, (), body),), p4.Call(name), None, const_default=True)
         )
 
     def branch(self, condition: p4.Expression, then: Block, otherwise: Block = ()) -> Branch:
         return Branch(self.name("node"), condition, then, otherwise)
 
-    def table(self, stem: str, keys: Keys, *actions: p4.Action, **arms: Block) -> Apply:
+    def table(self, stem: str, keys: Keys, *actions: p4.Action, **arms: Block) -> AppliedRows:
         """With drawn rows, which take the given actions. A miss does nothing."""
         name = self.name(stem)
         table = p4.Table(
@@ -106,7 +106,7 @@ class Draft:
             direct_counter=f"{name}_stats" if self.chance(0.3) else None,
         )
         table = self.sized(table, 64 << int(self.random.triangular(0, 11, 2)))
-        return Apply(table, self.rows(table), arms)
+        return AppliedRows(table, self.rows(table), arms)
 
     def sized(self, table: p4.Table, wanted: int) -> p4.Table:
         """A TCAM is small, so nobody asks for many wide ternary entries."""

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.workload.programs import control
-from tasuki.workload.programs.control import Apply
+from tasuki.workload.programs.control import AppliedRows
 from tasuki.workload.programs.design import Design, Module, draw_module
 
 _LARGEST_GROWN = 1 << 15
@@ -14,7 +14,7 @@ _LARGEST_GROWN = 1 << 15
 def edit_entries(design: Design) -> Design:
     """New rows in a few tables. Denials stay."""
 
-    def redraw(step: Apply, _: Module) -> Apply:
+    def redraw(step: AppliedRows, _: Module) -> AppliedRows:
         denials = (row for row in step.rows if not row.calls[0].arguments)
         return replace(step, rows=(*design.draft.rows(step.table), *denials))
 
@@ -48,7 +48,7 @@ def _remove_module(design: Design) -> Design:
 
 
 def _resize_table(design: Design) -> Design:
-    def resize(step: Apply, _: Module) -> Apply:
+    def resize(step: AppliedRows, _: Module) -> AppliedRows:
         size = step.table.max_size
         return replace(
             step, table=design.draft.sized(step.table, 2 * size if size < _LARGEST_GROWN else size // 2)
@@ -60,7 +60,7 @@ def _resize_table(design: Design) -> Design:
 def _add_key(design: Design) -> Design:
     """Adds a key to a ternary table. The table keeps its rows, which ignore the new key."""
 
-    def widen(step: Apply, module: Module) -> Apply:
+    def widen(step: AppliedRows, module: Module) -> AppliedRows:
         field, table = design.draft.random.choice(module.context), step.table
         if not table.has_priorities or field in {key.field for key in table.keys}:
             return step
@@ -71,7 +71,7 @@ def _add_key(design: Design) -> Design:
     return _change_a_table(design, widen)
 
 
-def _change_a_table(design: Design, change: Callable[[Apply, Module], Apply]) -> Design:
+def _change_a_table(design: Design, change: Callable[[AppliedRows, Module], AppliedRows]) -> Design:
     random, modules = design.draft.random, list(design.modules)
     position = random.choice(_editable(design))
     module = modules[position]

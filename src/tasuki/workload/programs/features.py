@@ -6,11 +6,11 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.p4 import Assign, Const, Field, Param, op, valid
 from tasuki.workload.programs import headers
-from tasuki.workload.programs.control import Apply, Block, Branch
-from tasuki.workload.programs.draft import Draft, Keys
+from tasuki.workload.programs.control import AppliedRows, Block, Branch
+from tasuki.workload.programs.draft import Keys, ProgramDraft
 from tasuki.workload.programs.headers import L4_DST, L4_SRC, PROTOCOL
 
-Feature = Callable[[Draft], Block]
+Feature = Callable[[ProgramDraft], Block]
 
 _INDEX_BITS = 10
 _FLOW = (
@@ -21,23 +21,23 @@ _FLOW = (
 )
 
 
-def by_ip_version(draft: Draft, build: Callable[[str], Block]) -> Branch:
+def by_ip_version(draft: ProgramDraft, build: Callable[[str], Block]) -> Branch:
     return draft.branch(valid("ipv4"), build("ipv4"), (draft.branch(valid("ipv6"), build("ipv6")),))
 
 
-def denial(draft: Draft) -> Field:
+def denial(draft: ProgramDraft) -> Field:
     """The flag that any access list may set, and that forwarding acts on."""
     return draft.declare("deny", 1)
 
 
-def translate(draft: Draft) -> Block:
+def translate(draft: ProgramDraft) -> Block:
     """One identifier into others, as from a VLAN to its bridge domain's properties."""
     keys: Keys = {draft.operand(): "exact" for _ in range(draft.random.randint(1, 2))}
     results = [draft.result("property") for _ in range(draft.random.randint(1, 2))]
     return (draft.table("mapping", keys, draft.setter("set_properties", *results)),)
 
 
-def classify(draft: Draft) -> Block:
+def classify(draft: ProgramDraft) -> Block:
     """By the packet's own fields alone."""
     label = draft.result("class")
 
@@ -49,7 +49,7 @@ def classify(draft: Draft) -> Block:
     return (by_ip_version(draft, classifier),)
 
 
-def look_up(draft: Draft) -> Block:
+def look_up(draft: ProgramDraft) -> Block:
     """A table of hosts, and on a miss one of prefixes."""
     scope, end = draft.operand(), draft.random.choice(("src", "dst"))
     found = draft.setter("found", draft.result("index"))
@@ -62,7 +62,7 @@ def look_up(draft: Draft) -> Block:
     return (by_ip_version(draft, hosts_then_prefixes),)
 
 
-def balance(draft: Draft) -> Block:
+def balance(draft: ProgramDraft) -> Block:
     """Picks a member outright, or a group and then a member by the flow's hash."""
     service, group = draft.operand(), draft.declare(draft.name("group"), 10)
     member = draft.setter("set_member", draft.result("member"))
@@ -81,7 +81,7 @@ def balance(draft: Draft) -> Block:
     return (draft.table("services", keys, member, draft.setter("set_group", group), set_group=choice),)
 
 
-def filter_access(draft: Draft) -> Block:
+def filter_access(draft: ProgramDraft) -> Block:
     """Wide ternary rules that deny, at once or by a flag, or else choose a counter."""
     label, rule = draft.operand(), draft.declare(draft.name("rule"), _INDEX_BITS)
     at_once = draft.chance(0.3)
@@ -98,7 +98,7 @@ def filter_access(draft: Draft) -> Block:
     return by_ip_version(draft, rules), draft.step("count_rule", p4.Count(counter, rule))
 
 
-def police(draft: Draft) -> Block:
+def police(draft: ProgramDraft) -> Block:
     flow, colour = draft.operand(), draft.temporary(2)
     meter = p4.Meter(colour, draft.array("policer", "meter", 1 << _INDEX_BITS), Param(0))
     measure = p4.Action("measure", (p4.Parameter("index", _INDEX_BITS),), (meter,))
@@ -107,14 +107,14 @@ def police(draft: Draft) -> Block:
     return (draft.table("policers", {flow: "exact"}, measure, hit=(treatment,)),)
 
 
-def account(draft: Draft) -> Block:
+def account(draft: ProgramDraft) -> Block:
     """Counts, and computes nothing."""
     count = p4.Count(draft.array("usage", "counter", 1 << _INDEX_BITS), Param(0))
     bill = p4.Action("bill", (p4.Parameter("account", _INDEX_BITS),), (count,))
     return (draft.table("accounts", {draft.operand(): "exact", p4.INGRESS_PORT: "exact"}, bill),)
 
 
-def compute(draft: Draft) -> Block:
+def compute(draft: ProgramDraft) -> Block:
     """Sums and comparisons through a temporary, the way that p4c writes a long expression."""
     left, right, total = draft.operand(), draft.operand(), draft.temporary(32)
     level = draft.result("level", 2)
@@ -125,14 +125,14 @@ def compute(draft: Draft) -> Block:
     )
 
 
-def rewrite_source(draft: Draft) -> Block:
+def rewrite_source(draft: ProgramDraft) -> Block:
     """Source NAT. It changes a field that later tables match on."""
     source = Field("ipv4", "src")
     table = draft.table("nat", {draft.operand(): "exact", source: "lpm"}, draft.setter("set_source", source))
     return (draft.branch(valid("ipv4"), (table,)),)
 
 
-def sketch(draft: Draft) -> Block:
+def sketch(draft: ProgramDraft) -> Block:
     """A count-min sketch. Its estimate only picks a counter, so that outputs do not depend on history."""
     size, estimate = 1024 << draft.random.randrange(4), draft.declare("estimate", 32)
     steps = [draft.step("reset_estimate", Assign(estimate, Const((1 << 32) - 1)))]
@@ -150,7 +150,7 @@ def sketch(draft: Draft) -> Block:
     return (*steps, draft.branch(op(">", estimate, 1000), (report,)))
 
 
-def mark(draft: Draft, fields: Sequence[Field]) -> Apply:
+def mark(draft: ProgramDraft, fields: Sequence[Field]) -> AppliedRows:
     """Shows these fields in the packet. It toggles bits, so that no later table hides an earlier one's."""
     targets = draft.random.choice(([headers.DST_MAC], [Field("ipv4", "id"), Field("ipv6", "label")]))
     toggles = tuple(Assign(target, op("^", target, Param(0))) for target in targets)

@@ -16,7 +16,7 @@ _FIRST_SOURCE_PORT = 0xC000
 _Domains = Mapping[Field, Sequence[int]]
 
 
-class Flow(NamedTuple):
+class ExpectedFlow(NamedTuple):
     """A packet, and the port by which its demand says that it leaves."""
 
     packet: Packet
@@ -27,7 +27,7 @@ def draw_packets(service: Service, random: Random) -> list[Packet]:
     return [flow.packet for flow in draw_flows(service, random)]
 
 
-def draw_flows(service: Service, random: Random, per_pair: int = _FLOWS_PER_PAIR) -> list[Flow]:
+def draw_flows(service: Service, random: Random, per_pair: int = _FLOWS_PER_PAIR) -> list[ExpectedFlow]:
     """Some flows for each pair in the demand, and one more for a port that access lists block."""
     domains = headers.header_domains(tuple(port.port for port in service.ports))
     flows = [
@@ -40,7 +40,9 @@ def draw_flows(service: Service, random: Random, per_pair: int = _FLOWS_PER_PAIR
     drawn = []
     for number, (source, target, service_port) in zip(numbers, flows, strict=True):
         protocol, body = _transport(_FIRST_SOURCE_PORT + number, service_port, domains, random)
-        drawn.append(Flow(Packet(source, _frame(source, target, protocol, body, domains, random)), target))
+        drawn.append(
+            ExpectedFlow(Packet(source, _frame(source, target, protocol, body, domains, random)), target)
+        )
     return drawn
 
 

@@ -9,8 +9,8 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.p4 import Assign, Const, Field, Param, op, valid
 from tasuki.workload.programs import headers
-from tasuki.workload.programs.control import Apply, Block
-from tasuki.workload.programs.draft import Draft
+from tasuki.workload.programs.control import AppliedRows, Block
+from tasuki.workload.programs.draft import ProgramDraft
 from tasuki.workload.programs.features import by_ip_version, denial
 from tasuki.workload.programs.headers import ETHER_TYPE, SRC_MAC
 
@@ -20,7 +20,7 @@ _MAC_ONES = (1 << 48) - 1
 _TUNNEL_END = 0xC0000201
 
 
-def intake(draft: Draft) -> Block:
+def intake(draft: ProgramDraft) -> Block:
     """Finds the context that modules read, and takes off the tag and the tunnel."""
     vrf, domain, label = draft.declare("vrf", 12), draft.declare("domain", 14), draft.declare("label", 8)
     draft.context += [vrf, domain, label]
@@ -36,7 +36,7 @@ def intake(draft: Draft) -> Block:
     )
 
 
-def count_flows(draft: Draft) -> Block:
+def count_flows(draft: ProgramDraft) -> Block:
     cell, seen = draft.temporary(16), draft.temporary(32)
     flows = draft.array("flow_packets", "register", 1 << headers.FLOW_BITS, 32)
     body = (
@@ -48,7 +48,7 @@ def count_flows(draft: Draft) -> Block:
     return draft.step("count_flow", *body), draft.step("show_count", _set_mac_bits(seen, 0, 32))
 
 
-def forward(draft: Draft) -> Block:
+def forward(draft: ProgramDraft) -> Block:
     """To the port of the destination's site, unless an access list has denied it."""
     next_hop = draft.declare("next_hop", 14)
 
@@ -65,7 +65,7 @@ def forward(draft: Draft) -> Block:
     return by_ip_version(draft, routes), verdict
 
 
-def dispatch(draft: Draft) -> Block:
+def dispatch(draft: ProgramDraft) -> Block:
     """Egress: puts some packets in a tunnel, and tags some."""
     length, vlan = Field("ipv4", "length"), Field("vlan", "vid")
     wrap = (
@@ -93,7 +93,7 @@ def dispatch(draft: Draft) -> Block:
     )
 
 
-def signed(step: Apply, version: int) -> Apply:
+def signed(step: AppliedRows, version: int) -> AppliedRows:
     """The same step, but that a signing table writes this version."""
     if step.table.actions[0].name != _SIGN:
         return step
@@ -101,13 +101,13 @@ def signed(step: Apply, version: int) -> Apply:
     return replace(step, rows=tuple(replace(row, calls=calls) for row in step.rows))
 
 
-def _signature(draft: Draft, port: Field, *, shift: int) -> Apply:
+def _signature(draft: ProgramDraft, port: Field, *, shift: int) -> AppliedRows:
     sign = p4.Action(_SIGN, (p4.Parameter("version", 8),), (_set_mac_bits(Param(0), shift, 8),))
     table = draft.table("signature", {port: "exact"}, sign)
     return _with_rows(table, {p4.Masked(number, p4.DROP_PORT): 1 for number in draft.ports})
 
 
-def _with_rows(step: Apply, arguments: dict[p4.Masked, int]) -> Apply:
+def _with_rows(step: AppliedRows, arguments: dict[p4.Masked, int]) -> AppliedRows:
     action = step.table.actions[0].name
     rows = (p4.Entry((match,), (p4.Call(action, (argument,)),)) for match, argument in arguments.items())
     return replace(step, rows=tuple(rows))

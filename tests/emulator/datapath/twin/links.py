@@ -15,7 +15,7 @@ from tasuki.emulator.datapath import frames
 from tasuki.emulator.datapath.interface import Upcall
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
-from tasuki.forwarding import Batch
+from tasuki.forwarding import PacketBatch
 from tasuki.forwarding.packets import (
     EXCESS,
     MARKER,
@@ -25,7 +25,7 @@ from tasuki.forwarding.packets import (
     record,
     split_records,
 )
-from tasuki.p4 import Queue
+from tasuki.p4 import OutputQueue
 from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 
 _MAY_FILL_A_SOCKET_BYTES = 32 << 10
@@ -155,11 +155,11 @@ class Link:
 
     # Queues
 
-    def queue_behind(self) -> Queue:
+    def queue_behind(self) -> OutputQueue:
         """Returns what was ahead, at the neighbour, of the packets that were last read."""
         return _queue_of(self._backlog_in_bytes, self._received_packet_bytes, self._inflow.per_s)
 
-    def queue_ahead(self) -> Queue:
+    def queue_ahead(self) -> OutputQueue:
         spent_bytes = self.credit.depth - replace(self.credit).refill(self._shared.now)
         return _queue_of(spent_bytes + self._queued_bytes, self._sent_packet_bytes, self.credit.per_s)
 
@@ -213,7 +213,7 @@ class Link:
             self.has_stopped_sending = True
             return False
         if self.tapped:
-            self._tell(Upcall.SENT, b"".join(item.records for item in items if isinstance(item, Batch)))
+            self._tell(Upcall.SENT, b"".join(item.records for item in items if isinstance(item, PacketBatch)))
         return True
 
     def send_outlet(self, records: bytearray, origins: bytearray) -> None:
@@ -222,7 +222,7 @@ class Link:
         if not records:
             return
         self._sent_packet_bytes = _mean_size(self._sent_packet_bytes, records)
-        batch = Batch(bytes(records), bytes(origins))
+        batch = PacketBatch(bytes(records), bytes(origins))
         may_go = self._may_write and self._number not in shared.outboxes.waiting
         may_go &= usable_bytes >= len(records) - batch.packets * frames.LENGTH_BYTES
         marked = may_go and batch._replace(records=shared.loop.with_markers(self._number, *batch))
@@ -366,7 +366,7 @@ def _mean_size(mean_bytes: float, records: bytes | bytearray) -> float:
     return mean_bytes + (len(packet) + TAG_BYTES - mean_bytes) * (_SIZE_WEIGHT if mean_bytes else 1)
 
 
-def _queue_of(backlog_bytes: float, packet_bytes: float, bytes_per_s: float) -> Queue:
+def _queue_of(backlog_bytes: float, packet_bytes: float, bytes_per_s: float) -> OutputQueue:
     if not packet_bytes:
-        return Queue()
-    return Queue(int(backlog_bytes / packet_bytes), int(backlog_bytes / bytes_per_s * 1e6))
+        return OutputQueue()
+    return OutputQueue(int(backlog_bytes / packet_bytes), int(backlog_bytes / bytes_per_s * 1e6))

@@ -13,7 +13,7 @@ import weakref
 from tasuki.emulator.datapath.interface import DROPPED, GATED, BatchBudget, Rate, Upcall
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLETS, MAY_GROW_OUTLET
-from tasuki.p4 import Queue
+from tasuki.p4 import OutputQueue
 from tests.emulator.datapath.twin.hosts import Intake, Policer, deliver
 from tests.emulator.datapath.twin.links import WATCH, Link
 from tests.emulator.datapath.twin.shared import Bucket, Shared
@@ -174,10 +174,10 @@ class PythonDatapath:
 
     # Links
 
-    def _queue_between(self, in_link: int, out_link: int) -> Queue:
+    def _queue_between(self, in_link: int, out_link: int) -> OutputQueue:
         """Returns the longer queue: the one that a packet has just left, or the one that it will join."""
-        behind = self._links[in_link].queue_behind() if in_link in self._links else Queue()
-        ahead = self._links[out_link].queue_ahead() if out_link in self._links else Queue()
+        behind = self._links[in_link].queue_behind() if in_link in self._links else OutputQueue()
+        ahead = self._links[out_link].queue_ahead() if out_link in self._links else OutputQueue()
         return behind if behind.delay_us > ahead.delay_us else ahead
 
     def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:

@@ -29,7 +29,7 @@ from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import KEPT_WRITE_EVENTS
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.wishes import repeats, tenancy
-from tasuki.rollout.wishes.fairness import Quota
+from tasuki.rollout.wishes.fairness import DeploymentQuota
 
 _STOP_WITHOUT_CONTROLLERS_S = 10.0
 _STOP_ANSWERS_WITHIN_S = DEFAULT_POLICY.answer_within_s
@@ -137,7 +137,7 @@ async def list_quotas(context: Context) -> list[api.Quota]:
     """What a tenant has of each of its limits. The operator gets every tenant's."""
     found, situation, pace = [], context.situation, Pace()
     for tenant in [context.tenant] if context.tenant else sorted(situation.state.tenants):
-        for name, right, used, limit in Quota(situation, tenant, deployment="").uses():
+        for name, right, used, limit in DeploymentQuota(situation, tenant, deployment="").uses():
             found.append(api.Quota(tenant=tenant, name=name, right=right, used=used, limit=limit))
         await pace.step()
     return found

@@ -19,13 +19,13 @@ from tasuki.control.http.routes.submissions import IdempotencyKey
 from tasuki.control.inspection.rows import MOST_SEARCHED_ROWS, search, summary_of
 from tasuki.control.pacing import Pace
 from tasuki.control.tenants import auditing
-from tasuki.control.tenants.entries import Reading
+from tasuki.control.tenants.entries import EntriesReading
 from tasuki.entries import (
     Code,
-    Kind,
+    ContentsView,
+    ItemKind,
     Schema,
     Space,
-    View,
     name_update,
 )
 from tasuki.entries.contents import Columns
@@ -110,15 +110,15 @@ async def list_entries(
     Each row has a line of its own, so a reader can take them as they come.
     """
 
-    def pick(view: View) -> _Listing:
+    def pick(view: ContentsView) -> _Listing:
         tables = view.schema.tables
         if table is not None:
             _require_table(view, name, table)
         spaces = []
         for each in sorted(itertools.filterfalse(p4.is_added, tables)) if table is None else [table]:
-            spaces.append(Space(Kind.DEFAULT, each))
+            spaces.append(Space(ItemKind.DEFAULT, each))
             if not tables[each].has_const_entries or (const and tables[each].is_declared):
-                spaces.append(Space(Kind.ROW, each))
+                spaces.append(Space(ItemKind.ROW, each))
         listed, left = [], limit
         for space in spaces:
             listed.append(view.columns(space, left))
@@ -134,11 +134,11 @@ async def list_entries(
 async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
     """The latest version's tables: what an entry of each looks like, and how many it holds."""
 
-    def pick(view: View) -> list[api.TableSummary]:
+    def pick(view: ContentsView) -> list[api.TableSummary]:
         return [
             summary_of(
                 table,
-                view.count(Space(Kind.ROW, table.name)),
+                view.count(Space(ItemKind.ROW, table.name)),
                 is_owned=table.name in view.schema.owned_tables,
             )
             for table in view.schema.tables.values()
@@ -162,12 +162,12 @@ async def find_rows(
     One request searches 20,000 rows at most. A default action that has been set comes before the first row.
     """
 
-    def pick(view: View) -> tuple[Schema, Columns, Columns, int]:
+    def pick(view: ContentsView) -> tuple[Schema, Columns, Columns, int]:
         _require_table(view, name, table)
-        space = Space(Kind.ROW, table)
+        space = Space(ItemKind.ROW, table)
         rows = view.columns(space, start + (MOST_SEARCHED_ROWS if words.strip() else limit))
         rows = rows._replace(keys=rows.keys[start:], values=rows.values[start:])
-        default = view.columns(Space(Kind.DEFAULT, table), 0 if start else None)
+        default = view.columns(Space(ItemKind.DEFAULT, table), 0 if start else None)
         _charge_as_runs(view)
         return view.schema, default, rows, view.count(space)
 
@@ -185,12 +185,12 @@ async def find_rows(
     )
 
 
-def _require_table(view: View, deployment: str, table: str) -> None:
+def _require_table(view: ContentsView, deployment: str, table: str) -> None:
     if table not in view.schema.tables:
         raise NotFoundError(f"In {deployment} {unknown('table', table, view.schema.tables)}")
 
 
-def _charge_as_runs(view: View) -> None:
+def _charge_as_runs(view: ContentsView) -> None:
     """Workers decode what was listed, so a row costs the leader no more than one in a run of a write."""
     view.listed = min(1 + view.listed // ROWS_OF_A_RUN_FOR_AN_UPDATE, MOST_CHARGED_FOR_A_LISTING)
 
@@ -202,7 +202,7 @@ async def _run(work: Callable[[], _Result], items: Columns, context: RequestCont
     return work()
 
 
-async def _as_json(reading: Reading[_Listing], context: RequestContext) -> AsyncIterator[bytes]:
+async def _as_json(reading: EntriesReading[_Listing], context: RequestContext) -> AsyncIterator[bytes]:
     """Have workers write a page at a time, so that a million rows neither stall the leader nor fill it."""
     (schema, listed), pace, counts = reading.found, Pace(), Counter[str]()
     for each in listed:

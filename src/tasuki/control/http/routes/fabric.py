@@ -8,7 +8,7 @@ from fastapi import APIRouter
 from tasuki import api
 from tasuki.control import inspection, views
 from tasuki.control.http.access import Context, GuardedRoute, OperatorRoute, RequestContext
-from tasuki.control.views.capacity import Holdings
+from tasuki.control.views.capacity import TenantHoldings
 from tasuki.errors import NotFoundError
 
 router = APIRouter(prefix="/v1", tags=["fabric"], route_class=GuardedRoute)
@@ -52,7 +52,7 @@ async def get_fabric_status(context: Context) -> api.FabricStatus:
 @operator_router.get("/capacity")
 async def get_capacity(context: Context) -> api.Capacity:
     """Use by resource, domain and tenant, what still fits, and what each large failure would strand."""
-    return await context.leader.workers.run(Holdings.of(context.situation).report, None)
+    return await context.leader.workers.run(TenantHoldings.of(context.situation).report, None)
 
 
 @operator_router.get("/switches")

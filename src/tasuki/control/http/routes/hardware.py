@@ -13,7 +13,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import load_fabric
 from tasuki.rollout import reconciler
 from tasuki.rollout.hardware import changes
-from tasuki.rollout.model.records import Home, unpack
+from tasuki.rollout.model.records import HomeRecord, unpack
 from tasuki.rollout.operations import deadlines
 from tasuki.rollout.wishes import repeats
 
@@ -60,7 +60,7 @@ async def _refit(context: RequestContext, body: bytes, *, is_dry_run: bool) -> a
     if taken := sorted(control.intersection(wanted.neighbours)):
         raise InputError(f"The fabric names a node {taken[0]}, which is the name of a control process.")
     nodes = {name: directory.nodes[name] for name in context.situation.fabric.neighbours}
-    homes = {name: Home(each.machine, each.device_id) for name, each in nodes.items()}
+    homes = {name: HomeRecord(each.machine, each.device_id) for name, each in nodes.items()}
     decide = partial(
         changes.begin, wanted=wanted, author=context.caller.name, homes=homes, wait_of=deadlines.of_the_change
     )

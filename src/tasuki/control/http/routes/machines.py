@@ -21,7 +21,7 @@ from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware import departures, machines, moves, outages
 from tasuki.rollout.model.records import NodeMove
 from tasuki.rollout.routing.stakes import registers_at_stake
-from tasuki.software import THIS_SOFTWARE, Software
+from tasuki.software import THIS_SOFTWARE, SoftwareVersion
 
 _ALIVE_FOR_S = 10.0
 """A machine that has not reported for this long has no say in which versions may join."""
@@ -135,7 +135,7 @@ async def plan_software(name: str, software: api.Software, context: Context) -> 
     for other, machine in context.state.machines.items():
         if other != name and time.monotonic() < context.server.machines_heard_s.get(other, 0) + _ALIVE_FOR_S:
             peers[f"machine {other}"] = machine.software
-    Software(**dict(software)).require_fit(peers, store_schema=THIS_SOFTWARE.store_schema)
+    SoftwareVersion(**dict(software)).require_fit(peers, store_schema=THIS_SOFTWARE.store_schema)
 
 
 @router.put("/machines/{name}")
@@ -154,8 +154,8 @@ async def report_machine(name: str, said: api.MachineReport, context: Context) -
             host_and_port(address)
     context.server.machines_heard_s[name] = time.monotonic()
     context.server.machines_secrets[name] = said.known_secrets
-    software = Software(**dict(said.software))
-    report = machines.Report(
+    software = SoftwareVersion(**dict(said.software))
+    report = machines.SupervisorReport(
         software,
         said.edition,
         said.outdated,

@@ -12,7 +12,7 @@ from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, hold_until
 from tasuki.errors import ConflictError
 from tasuki.rollout import Situation, State, reconciler
-from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.operations.trial import ChangeVerdict
 from tasuki.rollout.routing.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent, repeats
 
@@ -85,7 +85,7 @@ async def _try_links(
     context: Context, decide: Callable[[Situation], State], *, is_dry_run: bool
 ) -> tuple[str, ...]:
     """Return the deployments that must move off the links. If any cannot, a refusal is raised."""
-    verdict: Verdict = await context.leader.ask(reconciler.Refit(decide, is_dry_run))
+    verdict: ChangeVerdict = await context.leader.ask(reconciler.Refit(decide, is_dry_run))
     if reasons := views.reasons(verdict.reasons):
         raise api.RefusedError(f"These links cannot be drained. {reasons[0].message}", reasons)
     return verdict.moved

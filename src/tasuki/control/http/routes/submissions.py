@@ -25,14 +25,14 @@ from tasuki.control.http.access import (
 )
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.inspection import watching
-from tasuki.control.leading.documents import Document
+from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.submitting import Submitted, dry_run, submit
 from tasuki.digests import digest, digest_of_file
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, reconciler, version_key
 from tasuki.rollout.model.deployment_records import EntriesChange, Receipt
-from tasuki.rollout.model.guards import Guard
+from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.wishes import intent
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
@@ -82,7 +82,7 @@ async def put_deployment(
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
     body = await sent_deployment(request)
-    guard = None if undo_if_drops is None else Guard(undo_if_drops, undo_if_traffic_falls, watch_s)
+    guard = None if undo_if_drops is None else GuardRecord(undo_if_drops, undo_if_traffic_falls, watch_s)
     acknowledgement = _answer_to_a_copy(context, name, idempotency_key) or await submit_version(
         context, name, body, idempotency_key, base_version, message=message, rows_of=rows_of, guard=guard
     )
@@ -197,15 +197,15 @@ async def _plan(
 
 
 async def _dry_run_beside(
-    work: Callable[[Document], Coroutine[Any, Any, Found]],
+    work: Callable[[EditDocument], Coroutine[Any, Any, Found]],
     context: RequestContext,
     wanted: Submission,
-    document: Document,
+    document: EditDocument,
 ) -> tuple[Submitted, Found | None]:
     """Do some work on a document that has passed its tests, while it is split. A refusal ends the work."""
     begun: list[asyncio.Task[Found]] = []
 
-    async def begin(with_entries: Document) -> object:
+    async def begin(with_entries: EditDocument) -> object:
         refusal = await document.trial(with_entries) if document.trial else None
         if refusal is None:
             begun.append(asyncio.create_task(work(with_entries)))
@@ -253,7 +253,7 @@ async def trace_document(
     wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
     known = wanted.own_deployment(context.leader.state)
 
-    async def stop_before_splitting(with_entries: Document) -> Document:
+    async def stop_before_splitting(with_entries: EditDocument) -> EditDocument:
         return with_entries
 
     document = await _unless_refused(context, wanted, replace(document, trial=stop_before_splitting))
@@ -267,7 +267,7 @@ async def verify(context: RequestContext, name: str, body: bytes) -> None:
     await _unless_refused(context, replace(wanted, clears_arrays=True), document)
 
 
-async def _unless_refused(context: RequestContext, wanted: Submission, document: Document) -> Any:
+async def _unless_refused(context: RequestContext, wanted: Submission, document: EditDocument) -> Any:
     """Return the outcome of a dry run. A refusal is raised."""
     outcome = (await dry_run(context.leader, wanted, document)).outcome
     if isinstance(outcome, Refusal):
@@ -278,7 +278,7 @@ async def _unless_refused(context: RequestContext, wanted: Submission, document:
 
 async def _read(
     context: RequestContext, name: str, body: Body, *, is_sent: bool, rows_of: int | None = None
-) -> tuple[Submission, Document]:
+) -> tuple[Submission, EditDocument]:
     """Parse a document, and check the addresses in it. All other checks are the reconciler's.
 
     A document that `is_sent` comes from the caller, and must pass its tests. Any other was made from a stored
@@ -342,8 +342,8 @@ async def _digest_for_receipt(
 
 
 async def _guarded(
-    context: RequestContext, wanted: Submission, document: Document, guard: Guard
-) -> tuple[Submission, Document]:
+    context: RequestContext, wanted: Submission, document: EditDocument, guard: GuardRecord
+) -> tuple[Submission, EditDocument]:
     """Measure the version that serves, and add the check of checksums. A first version gets no guard."""
     leader, tenant = context.leader, context.tenant
     if (known := wanted.own_deployment(leader.state)) is None:
@@ -354,7 +354,7 @@ async def _guarded(
         )
     before, sample = await watching.measure_before(leader, known, context.packet_counts()[known.id], tenant)
 
-    async def try_out(with_entries: Document) -> object:
+    async def try_out(with_entries: EditDocument) -> object:
         refusal = await document.trial(with_entries) if document.trial else None
         return refusal or await watching.refusal_for_checksums(
             leader, known, guard, sample, tenant, with_entries
@@ -382,7 +382,7 @@ async def submit_version(
     amends: bool = False,
     rows_of: int | None = None,
     was_stored: bool = False,
-    guard: Guard | None = None,
+    guard: GuardRecord | None = None,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 

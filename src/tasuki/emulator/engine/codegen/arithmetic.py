@@ -13,10 +13,10 @@ from functools import partial, reduce
 from tasuki.emulator.engine.bytecode import ZERO, Assembler, Label, Opcode
 from tasuki.emulator.engine.codegen.values import (
     TESTS,
-    Applied,
+    AppliedOperator,
     Number,
     Piece,
-    Stored,
+    StoredField,
     Value,
     apply,
     fits_signed,
@@ -36,7 +36,7 @@ _WRAPPING = {"+": Opcode.ADD, "-": Opcode.SUBTRACT, "*": Opcode.MULTIPLY}
 _UNSIGNED = {"/": Opcode.DIVIDE, "%": Opcode.MODULO, ">>": Opcode.SHIFT_RIGHT}
 
 
-class Arithmetic:
+class BytecodeArithmetic:
     """Emits the code for values. Windows are remembered until `forget`, so shared parts run once."""
 
     def __init__(self, code: Assembler) -> None:
@@ -64,7 +64,7 @@ class Arithmetic:
             self._known[key] = slot
         return slot
 
-    def assign(self, target: Stored, value: Value) -> None:
+    def assign(self, target: StoredField, value: Value) -> None:
         """Wraps the value to the target's width."""
         self._store(target, value)
         self.forget()
@@ -77,10 +77,10 @@ class Arithmetic:
         """Appends a piece to the output."""
         self._code.emit(Opcode.PUT_SLICE, 0, piece.slot, WORD_BITS - piece.shift - piece.bits, piece.bits)
 
-    def _store(self, target: Stored, value: Value) -> None:
+    def _store(self, target: StoredField, value: Value) -> None:
         if value == target:
             return
-        if isinstance(value, Applied) and value.operator == "?":
+        if isinstance(value, AppliedOperator) and value.operator == "?":
             for arm in self._arms(value):
                 self._store(target, arm)
         elif len(target.pieces) > 1 and _shares_slots(target, value):
@@ -102,7 +102,7 @@ class Arithmetic:
             self._known.popitem()
         self._code.release_temporaries(used)
 
-    def _arms(self, choice: Applied) -> Iterator[Value]:
+    def _arms(self, choice: AppliedOperator) -> Iterator[Value]:
         """Has the caller emit code for each arm of a `?`. Only one runs, as segments have long chains."""
         condition, then, otherwise = choice.operands
         second, after = Label(), Label()
@@ -123,7 +123,9 @@ class Arithmetic:
                 self._code.jump(to)
             return
         operator, operands = (
-            (condition.operator, condition.operands) if type(condition) is Applied else ("", (condition,))
+            (condition.operator, condition.operands)
+            if type(condition) is AppliedOperator
+            else ("", (condition,))
         )
         a, b = operands[0], operands[-1]
         match operator:
@@ -165,7 +167,7 @@ class Arithmetic:
             return ZERO
         if low < 0:
             return self._emit(Opcode.SHIFT_LEFT, self.window(value), self._code.constant(-low), bits, into)
-        if isinstance(value, Stored):
+        if isinstance(value, StoredField):
             return self._read(value, low, bits, into)
         if value.operator in TESTS:
             return self._truth(value, into)
@@ -174,7 +176,7 @@ class Arithmetic:
             slot = (self._upper(value, low, bits, into)) if low else self._lowest(value, bits, into)
         return self._escape(value, low, bits) if slot is None else slot
 
-    def _read(self, stored: Stored, low: int, bits: int, into: int | None) -> int:
+    def _read(self, stored: StoredField, low: int, bits: int, into: int | None) -> int:
         """A window lies in one piece, or runs on into the bottom of the next."""
         number, skipped = stored.find(low) if low else (0, 0)
         piece = stored.pieces[number]
@@ -188,7 +190,7 @@ class Arithmetic:
         word = self._emit(Opcode.SHIFT_RIGHT, piece.slot, shift, held, None if into == above.slot else into)
         return self._code.emit(Opcode.DEPOSIT, word, above.slot, held, min(above.bits, bits - held))
 
-    def _bit_by_bit(self, value: Applied, low: int, bits: int, into: int | None) -> int | None:
+    def _bit_by_bit(self, value: AppliedOperator, low: int, bits: int, into: int | None) -> int | None:
         """Operators whose every window is made from one window of each operand."""
         a, b = value.operands[0], value.operands[-1]
         match value.operator:
@@ -209,7 +211,7 @@ class Arithmetic:
                 return chosen
         return None
 
-    def _lowest(self, value: Applied, bits: int, into: int | None) -> int | None:
+    def _lowest(self, value: AppliedOperator, bits: int, into: int | None) -> int | None:
         a, b = value.operands
         if value.operator in _WRAPPING:
             opcode = _WRAPPING[value.operator]
@@ -223,7 +225,7 @@ class Arithmetic:
             return None
         return self._emit(opcode, self.window(a), self.window(b), bits, into)
 
-    def _upper(self, value: Applied, low: int, bits: int, into: int | None) -> int | None:
+    def _upper(self, value: AppliedOperator, low: int, bits: int, into: int | None) -> int | None:
         if fits_unsigned(value) or fits_signed(value):
             opcode = Opcode.SHIFT_SIGNED if value.signed else Opcode.SHIFT_RIGHT
             return self._emit(
@@ -243,7 +245,7 @@ class Arithmetic:
             opcode, self._emit(opcode, self.window(a, low), self.window(b, low)), carry, bits, into
         )
 
-    def _truth(self, value: Applied, into: int | None) -> int:
+    def _truth(self, value: AppliedOperator, into: int | None) -> int:
         a, b = value.operands[0], value.operands[-1]
         if max(a.bits, b.bits) > _WIDEST_UNROLLED_BITS:
             return self._escape(value, 0, 1)
@@ -309,13 +311,13 @@ def _is_all_ones(mask: int) -> bool:
     return mask & mask + 1 == 0
 
 
-def _shares_slots(target: Stored, value: Value) -> bool:
+def _shares_slots(target: StoredField, value: Value) -> bool:
     written = {piece.slot for piece in target.pieces}
     return any(piece.slot in written for stored in _fields_in(value) for piece in stored.pieces)
 
 
-def _fields_in(value: Value) -> list[Stored]:
-    return [part for part in _parts_of(value) if isinstance(part, Stored)]
+def _fields_in(value: Value) -> list[StoredField]:
+    return [part for part in _parts_of(value) if isinstance(part, StoredField)]
 
 
 def _parts_of(value: Value) -> list[Value]:
@@ -327,7 +329,7 @@ def _parts_of(value: Value) -> list[Value]:
     pending = [value]
     while pending:
         part = pending[-1]
-        operands = part.operands if isinstance(part, Applied) and part not in finished else ()
+        operands = part.operands if isinstance(part, AppliedOperator) and part not in finished else ()
         if unfinished := [operand for operand in operands if operand not in finished]:
             pending += reversed(unfinished)
         else:
@@ -345,11 +347,11 @@ class _WindowInPython:
         place = {part: position for position, part in enumerate(parts)}
         self._low, self._bits = low, bits
         self._constants = [part.value if isinstance(part, Number) else 0 for part in parts]
-        self._fields = [(place[part], part.bits) for part in parts if isinstance(part, Stored)]
+        self._fields = [(place[part], part.bits) for part in parts if isinstance(part, StoredField)]
         self._steps = [
             (place[part], part.operator, [place[operand] for operand in part.operands])
             for part in parts
-            if isinstance(part, Applied)
+            if isinstance(part, AppliedOperator)
         ]
 
     def __call__(self, packed: bytes) -> int:

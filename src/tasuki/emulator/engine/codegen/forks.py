@@ -9,13 +9,13 @@ clears it for each new packet. Then come the number that wait at each table, and
 """
 
 from tasuki.emulator.engine.bytecode import PORT, ZERO, Label, Opcode
-from tasuki.emulator.engine.codegen.statements import Region, Statements
+from tasuki.emulator.engine.codegen.statements import BoundBuffer, Statements
 
-FORKS = Region("forks", "")
+FORKS = BoundBuffer("forks", "")
 _WAITING = 0
 
 
-class Forks:
+class ForkEmitter:
     """`words` is the size of the region, once all the code is emitted."""
 
     def __init__(self, out: Statements, table_count: int) -> None:

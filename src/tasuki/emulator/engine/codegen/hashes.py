@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Iterable
 
 from tasuki.emulator.engine.bytecode import LIMIT, ZERO, Assembler, Label, Opcode
-from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
+from tasuki.emulator.engine.codegen.arithmetic import BytecodeArithmetic
 from tasuki.emulator.engine.codegen.storage import Storage
 from tasuki.emulator.engine.codegen.values import Number, Piece, Value, apply, in_words
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK
@@ -14,7 +14,7 @@ from tasuki.p4.hashes import reflected, remainders
 
 
 class Hashes:
-    def __init__(self, code: Assembler, storage: Storage, arithmetic: Arithmetic) -> None:
+    def __init__(self, code: Assembler, storage: Storage, arithmetic: BytecodeArithmetic) -> None:
         self._code, self._storage, self._arithmetic = code, storage, arithmetic
         self._result = code.variables()
 

@@ -20,26 +20,26 @@ from tasuki.emulator.engine.bytecode import (
     Label,
     Opcode,
 )
-from tasuki.emulator.engine.codegen.forks import Forks
+from tasuki.emulator.engine.codegen.forks import ForkEmitter
 from tasuki.emulator.engine.codegen.parser import ParserCode
-from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
+from tasuki.emulator.engine.codegen.statements import GREEN, BoundBuffer, Statements
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
 from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.keys import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.emulator.engine.row_format import Argument, RowFormat, Shape, arguments_of
+from tasuki.emulator.engine.row_format import Argument, RowFormat, TableWidths, arguments_of
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.p4.limits import MAX_EXPRESSION_DEPTH
 from tasuki.p4.work import dearest_by
 
-QUEUES = Region("queues", "")
-"""The words of a `p4.Queue` for each port. The caller fills them in for its own ports before a run."""
-QUEUE_WORDS = len(p4.Queue._fields)
+QUEUES = BoundBuffer("queues", "")
+"""The words of an `p4.OutputQueue` for each port. The caller fills them in for its own ports before a run."""
+QUEUE_WORDS = len(p4.OutputQueue._fields)
 _CALLS_FOR_AN_OPERATOR = 32
 
 
 @dataclass(frozen=True, slots=True)
-class Compiled:
+class CompiledProgram:
     """A program's bytecode. Shapes, regions and escapes are in the order by which the code numbers them."""
 
     code: "array[int]"
@@ -47,8 +47,8 @@ class Compiled:
     constants: "array[int]"
     variable_count: int
     varbits: tuple[range, ...]
-    shapes: tuple[Shape, ...]
-    regions: tuple[Region, ...]
+    shapes: tuple[TableWidths, ...]
+    regions: tuple[BoundBuffer, ...]
     escapes: tuple[Escape, ...]
     fork_words: int = 0
     digest_widths: Mapping[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
@@ -66,7 +66,7 @@ class _Sequel:
 
 def compile_program(
     program: p4.Program, *, is_on_trial: bool = False
-) -> tuple[Compiled, tuple[RowFormat, ...]]:
+) -> tuple[CompiledProgram, tuple[RowFormat, ...]]:
     """Returns the code, and what it expects of each table that it looks up.
 
     A program that `is_on_trial` is held to `MAX_PACKET_INSTRUCTIONS`. A switch runs what has been
@@ -93,9 +93,9 @@ class _ProgramCode:
         self._parser = ParserCode(self._out)
         self._efforts: dict[str, int] = {}
         self._effort_between_nodes = 0
-        self._forks = Forks(self._out, sum(table.fans_out for table in program.tables().values()))
+        self._forks = ForkEmitter(self._out, sum(table.fans_out for table in program.tables().values()))
 
-    def emit(self) -> tuple[Compiled, tuple[RowFormat, ...]]:
+    def emit(self) -> tuple[CompiledProgram, tuple[RowFormat, ...]]:
         code = self._code
         self._forks.resume_if_waiting()
         self._arrive()
@@ -109,7 +109,7 @@ class _ProgramCode:
         code.emit(Opcode.END)
         dearest_way = dearest_by(self._program, states=self._parser.efforts, nodes=self._efforts)
         code.check_effort(dearest_way + self._effort_between_nodes + code.take_effort())
-        compiled = Compiled(
+        compiled = CompiledProgram(
             code.finish(),
             code.zones(),
             code.constants,
@@ -192,7 +192,7 @@ class _ProgramCode:
                     self._arithmetic.assign(in_words(PORT), Number(p4.PASS_PORT))
         self._code.emit(Opcode.PUT_PAYLOAD, b=LIMIT)
 
-    def _pipeline(self, pipeline: p4.Pipeline) -> None:
+    def _pipeline(self, pipeline: p4.ControlFlow) -> None:
         labels = {name: Label() for name in (*pipeline.nodes, None)}
         self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
         self._code.jump(labels[pipeline.start])
@@ -241,7 +241,7 @@ class _ProgramCode:
                 self._count_hit(table, in_words(data.start))
             elif table.selector and table.direct_counter is not None:  # The row of an empty group counts too.
                 with self._out.only_if(apply("!=", in_words(data.start), RowCounters.NO_SLOT)):
-                    self._out.count(Region("direct", table.name), in_words(data.start))
+                    self._out.count(BoundBuffer("direct", table.name), in_words(data.start))
             self._action(sequel, call[dispatches])
             if any(isinstance(statement, p4.Exit) for statement in p4.flatten(sequel.body)):
                 self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
@@ -271,7 +271,7 @@ class _ProgramCode:
 
     def _count_hit(self, table: p4.Table, row: Value) -> None:
         if table.direct_counter is not None:
-            self._out.count(Region("direct", table.name), row)
+            self._out.count(BoundBuffer("direct", table.name), row)
         if table.direct_meter and not table.direct_meter.gives_row_id:
             self._out.put(table.direct_meter.target, GREEN)
 

@@ -8,7 +8,7 @@ from typing import Literal
 from tasuki import p4
 from tasuki.emulator.engine import digests
 from tasuki.emulator.engine.bytecode import LENGTH, LIMIT, ZERO, Assembler, Label, Opcode
-from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
+from tasuki.emulator.engine.codegen.arithmetic import BytecodeArithmetic
 from tasuki.emulator.engine.codegen.hashes import Hashes
 from tasuki.emulator.engine.codegen.storage import Storage
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, apply_to, in_words
@@ -22,7 +22,7 @@ _HeaderEdit = p4.SetValid | p4.SetInvalid | p4.CopyHeader | p4.CopyStack | p4.Sh
 
 
 @dataclass(frozen=True, slots=True)
-class Region:
+class BoundBuffer:
     """A buffer that the code wants bound. A direct counter goes by its table's name."""
 
     kind: Literal["values", "marks", "counter", "direct", "forks", "digests", "queues"]
@@ -36,15 +36,15 @@ class Statements:
         self.program = program
         self.code = code
         self.storage = Storage(program, self.code)
-        self.arithmetic = Arithmetic(self.code)
+        self.arithmetic = BytecodeArithmetic(self.code)
         self.hashes = Hashes(self.code, self.storage, self.arithmetic)
-        self.regions: dict[Region, int] = {}
+        self.regions: dict[BoundBuffer, int] = {}
         self.digest_widths: dict[str, tuple[int, ...]] = {}
         self.arguments: Sequence[Value] = ()
         self.exited = self.storage.variable(1)
         self.growth_bytes = self.storage.variable(WORD_BITS)
 
-    def region(self, region: Region) -> int:
+    def region(self, region: BoundBuffer) -> int:
         return self.regions.setdefault(region, len(self.regions))
 
     @contextmanager
@@ -143,7 +143,7 @@ class Statements:
 
     def _learn(self, statement: p4.Learn) -> None:
         """Append a record to the digest's ring."""
-        code, region = self.code, self.region(Region("digests", statement.digest))
+        code, region = self.code, self.region(BoundBuffer("digests", statement.digest))
         values = [self.storage.stored(field) for field in statement.fields]
         widths = tuple(value.bits for value in values)
         if self.digest_widths.setdefault(statement.digest, widths) != widths:
@@ -173,11 +173,11 @@ class Statements:
                 case p4.WriteRegister(value=value):
                     self._store(array, index, self.value(value))
                 case p4.Count():
-                    self.count(Region("counter", array.name), index)
+                    self.count(BoundBuffer("counter", array.name), index)
                 case p4.Meter(target):
                     self.put(target, GREEN)
 
-    def count(self, region: Region, index: Value) -> None:
+    def count(self, region: BoundBuffer, index: Value) -> None:
         counted = self.program.intrinsic(p4.COUNTED_BYTES)
         length = self.arithmetic.window(self.storage.unsigned(counted)) if counted else LENGTH
         self.code.emit(Opcode.COUNT, length, self.arithmetic.window(index), self.region(region))
@@ -192,16 +192,16 @@ class Statements:
     def _load(self, array: p4.Array, index: Value) -> Value:
         first = self.code.temporaries(words_for(array.bits))
         for word, address in enumerate(self._addresses(array, index)):
-            self.code.emit(Opcode.LOAD, first + word, address, self.region(Region("values", array.name)))
+            self.code.emit(Opcode.LOAD, first + word, address, self.region(BoundBuffer("values", array.name)))
         return in_words(first, array.bits)
 
     def _store(self, array: p4.Array, index: Value, value: Value) -> None:
         for word, address in enumerate(self._addresses(array, index)):
             low = word * WORD_BITS
             source = self.arithmetic.window(value, low, min(WORD_BITS, array.bits - low))
-            self.code.emit(Opcode.STORE, source, address, self.region(Region("values", array.name)))
+            self.code.emit(Opcode.STORE, source, address, self.region(BoundBuffer("values", array.name)))
         self.code.emit(
-            Opcode.MARK, 0, self.arithmetic.window(index), self.region(Region("marks", array.name))
+            Opcode.MARK, 0, self.arithmetic.window(index), self.region(BoundBuffer("marks", array.name))
         )
 
     def _edit_headers(self, statement: _HeaderEdit) -> None:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from tasuki.emulator.engine.bytecode import Assembler
 from tasuki.emulator.engine.codegen.values import (
     Number,
-    Stored,
+    StoredField,
     Value,
     apply,
     as_signed,
@@ -22,7 +22,7 @@ from tasuki.p4 import VALID, Field, Program, valid
 
 
 @dataclass(frozen=True, slots=True)
-class Span:
+class FieldSpan:
     """Fixed fields that follow one another, or one varbit, left-aligned in `slots`.
 
     `length` is how many bits it holds at present.
@@ -37,7 +37,7 @@ class HeaderSlots:
     """`slots` starts with the validity bit, and is laid out alike for headers of one type."""
 
     slots: range
-    spans: tuple[Span, ...]
+    spans: tuple[FieldSpan, ...]
 
     @property
     def length_bytes(self) -> Value:
@@ -51,21 +51,21 @@ class Storage:
     def __init__(self, program: Program, code: Assembler) -> None:
         self._program = program
         self._code = code
-        self._fields: dict[Field, Stored] = {}
-        self._plain: dict[Field, Stored] = {}
-        self._varbits: dict[Field, Span] = {}
-        self._lengths: dict[Field, Stored] = {}
+        self._fields: dict[Field, StoredField] = {}
+        self._plain: dict[Field, StoredField] = {}
+        self._varbits: dict[Field, FieldSpan] = {}
+        self._lengths: dict[Field, StoredField] = {}
         self._headers: dict[str, HeaderSlots] = {}
         self.next_index = {stack: self.variable(16) for stack in program.stacks}
 
-    def variable(self, bits: int) -> Stored:
+    def variable(self, bits: int) -> StoredField:
         return in_words(self._code.variables(words_for(bits)), bits)
 
     def header(self, name: str) -> HeaderSlots:
         if name not in self._headers:
             first = self._code.variable_count
             self._fields[valid(name)] = self.variable(1)
-            spans: list[Span] = []
+            spans: list[FieldSpan] = []
             fields = self._program.headers[name].fields
             for varbit, names in itertools.groupby(fields, lambda field: fields[field].varbit):
                 run = [Field(name, field) for field in names]
@@ -73,7 +73,7 @@ class Storage:
             self._headers[name] = HeaderSlots(range(first, self._code.variable_count), tuple(spans))
         return self._headers[name]
 
-    def stored(self, field: Field) -> Stored:
+    def stored(self, field: Field) -> StoredField:
         """For a varbit this is all its room, with the bits in use at the top."""
         if field not in self._fields:
             if not self._program.headers[field.header].metadata:
@@ -84,11 +84,11 @@ class Storage:
                 self._fields[field] = self.variable(self._program.bits(field))
         return self._fields[field]
 
-    def varbit(self, field: Field) -> Span | None:
+    def varbit(self, field: Field) -> FieldSpan | None:
         self.stored(field)
         return self._varbits.get(field)
 
-    def length_of(self, varbit: Field) -> Stored:
+    def length_of(self, varbit: Field) -> StoredField:
         self.stored(varbit)
         return self._lengths[varbit]
 
@@ -107,15 +107,15 @@ class Storage:
     def is_valid(self, header: str) -> Value:
         return Number(1) if self._program.headers[header].metadata else self.stored(Field(header, VALID))
 
-    def _fixed(self, fields: list[Field]) -> Span:
+    def _fixed(self, fields: list[Field]) -> FieldSpan:
         widths = [self._program.bits(field) for field in fields]
         first = self._code.variables(words_for(sum(widths)))
         for field, bits, end in zip(fields, widths, itertools.accumulate(widths), strict=True):
             self._fields[field] = in_bit_string(first, end - bits, bits)
-        return Span(range(first, self._code.variable_count), Number(sum(widths)))
+        return FieldSpan(range(first, self._code.variable_count), Number(sum(widths)))
 
-    def _varbit(self, field: Field) -> Span:
+    def _varbit(self, field: Field) -> FieldSpan:
         self._lengths[field] = self.variable(32)
-        self._varbits[field] = Span(self._fixed([field]).slots, self._lengths[field])
+        self._varbits[field] = FieldSpan(self._fixed([field]).slots, self._lengths[field])
         self._code.varbits.append(self._varbits[field].slots)
         return self._varbits[field]

@@ -20,7 +20,7 @@ class Piece(NamedTuple):
     alone: bool
 
 
-class Stored(Record, frozen=True, eq=False):
+class StoredField(Record, frozen=True, eq=False):
     """A field's bits as an unsigned number, least significant piece first."""
 
     pieces: tuple[Piece, ...]
@@ -53,7 +53,7 @@ class Number(Record, frozen=True):
         return self.value < 0
 
 
-class Applied(Record, frozen=True, eq=False):
+class AppliedOperator(Record, frozen=True, eq=False):
     """The result is below 2**bits. It is at least 0, or at least -2**bits if `signed`."""
 
     operator: Operator
@@ -62,19 +62,19 @@ class Applied(Record, frozen=True, eq=False):
     signed: bool
 
 
-Value = Stored | Number | Applied
+Value = StoredField | Number | AppliedOperator
 
 
-def in_words(first_slot: int, bits: int = WORD_BITS) -> Stored:
+def in_words(first_slot: int, bits: int = WORD_BITS) -> StoredField:
     """A number with slots of its own, least significant first."""
     if 0 < bits <= WORD_BITS:
-        return Stored((Piece(first_slot, 0, bits, True),), bits)
+        return StoredField((Piece(first_slot, 0, bits, True),), bits)
     lows = range(0, bits, WORD_BITS)
     pieces = (Piece(first_slot + low // WORD_BITS, 0, min(WORD_BITS, bits - low), True) for low in lows)
-    return Stored(tuple(pieces), bits)
+    return StoredField(tuple(pieces), bits)
 
 
-def in_bit_string(first_slot: int, offset: int, bits: int) -> Stored:
+def in_bit_string(first_slot: int, offset: int, bits: int) -> StoredField:
     """Part of a string of bits that runs from the top of one slot on through the next ones."""
     pieces = []
     end = offset + bits
@@ -83,10 +83,10 @@ def in_bit_string(first_slot: int, offset: int, bits: int) -> Stored:
         start = max(offset, word * WORD_BITS)
         pieces.append(Piece(first_slot + word, -end % WORD_BITS, end - start, end - start == WORD_BITS))
         end = start
-    return Stored(tuple(pieces), bits)
+    return StoredField(tuple(pieces), bits)
 
 
-def in_number(first_slot: int, position: int, bits: int) -> Stored:
+def in_number(first_slot: int, position: int, bits: int) -> StoredField:
     """Part of a number that is written from its lowest bit up, so a piece that starts a word clears it."""
     pieces = []
     end = position + bits
@@ -95,7 +95,7 @@ def in_number(first_slot: int, position: int, bits: int) -> Stored:
         held = min(end - position, WORD_BITS - shift)
         pieces.append(Piece(first_slot + word, shift, held, alone=shift == 0))
         position += held
-    return Stored(tuple(pieces), bits)
+    return StoredField(tuple(pieces), bits)
 
 
 def fits_unsigned(value: Value) -> bool:
@@ -124,7 +124,7 @@ def apply_to(operator: Operator, operands: tuple[Value, ...]) -> Value:
     elif type(last) is Number:
         number = last.value
         match operator:
-            case "&" if type(first) is Stored and ~number & (1 << first.bits) - 1 == 0:
+            case "&" if type(first) is StoredField and ~number & (1 << first.bits) - 1 == 0:
                 return first
             case "+" | "|" | "^" if not number:
                 return first
@@ -144,7 +144,7 @@ def apply_to(operator: Operator, operands: tuple[Value, ...]) -> Value:
     bits, signed = (1, False) if operator in TESTS else _bound(operator, operands)
     if bits > MAX_VALUE_BITS - signed and operator in ("*", "<<"):
         bits, signed = MAX_VALUE_BITS, True
-    return Applied(operator, operands, bits, signed)
+    return AppliedOperator(operator, operands, bits, signed)
 
 
 def _is_a_bit(value: Value) -> bool:
@@ -154,13 +154,13 @@ def _is_a_bit(value: Value) -> bool:
 def as_signed(raw: Value, bits: int) -> Value:
     """The two's complement reading of an unsigned value of that width."""
     sign = Number(1 << bits - 1)
-    return Applied("-", (apply("^", raw, sign), sign), bits - 1, signed=True)
+    return AppliedOperator("-", (apply("^", raw, sign), sign), bits - 1, signed=True)
 
 
 def _clamp(value: Value, lowest: int, highest: int) -> Value:
     capped = apply("?", apply(">", value, highest), highest, value)
     chosen = (apply("<", value, lowest), Number(lowest), capped)
-    return Applied("?", chosen, highest.bit_length(), signed=lowest < 0)
+    return AppliedOperator("?", chosen, highest.bit_length(), signed=lowest < 0)
 
 
 def _bound(operator: Operator, operands: Sequence[Value]) -> tuple[int, bool]:

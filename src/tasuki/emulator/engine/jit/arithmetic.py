@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from tasuki.emulator.engine.bytecode import Instruction, Opcode
 from tasuki.emulator.engine.jit import x86
-from tasuki.emulator.engine.jit.flow import Flow
+from tasuki.emulator.engine.jit.flow import BytecodeFlow
 from tasuki.emulator.engine.jit.widths import FREE_VECTORS, OneLane, Width, in_part
 from tasuki.emulator.engine.jit.x86 import (
     ADD,
@@ -18,7 +18,7 @@ from tasuki.emulator.engine.jit.x86 import (
     SHIFT_RIGHT,
     SUBTRACT,
     XOR,
-    Memory,
+    MemoryOperand,
     Place,
     Vector,
 )
@@ -39,10 +39,10 @@ ARITHMETIC = {*_CUT_TO_BITS, Opcode.EQUAL, Opcode.UNEQUAL, Opcode.LESS, Opcode.M
 _SIGN_AT, _HALF_BITS = WORD_BITS - 1, WORD_BITS // 2
 
 
-class Arithmetic:
+class VectorArithmetic:
     """`live` is always a set of slots, as in `flow.py`."""
 
-    def __init__(self, flow: Flow, width: Width) -> None:
+    def __init__(self, flow: BytecodeFlow, width: Width) -> None:
         self._flow, self.width, self.constant = flow, width, width.constant
         self._zero = width.constant(0)
         self._code: list[bytes] = []
@@ -82,7 +82,7 @@ class Arithmetic:
         self._code += (self.width.store(zero, slot) for slot in slots)
         self._emit()
 
-    def in_memory(self, slot: int) -> Memory:
+    def in_memory(self, slot: int) -> MemoryOperand:
         return in_part(slot) if (word := self._flow.constant(slot)) is None else self.constant(word)
 
     def _read(self, slot: int) -> Place:

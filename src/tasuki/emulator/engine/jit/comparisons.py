@@ -9,22 +9,24 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from tasuki.emulator.engine.bytecode import Instruction, Opcode
-from tasuki.emulator.engine.jit.flow import JUMPS, Flow
+from tasuki.emulator.engine.jit.flow import JUMPS, BytecodeFlow
 
 
-class Comparison(NamedTuple):
+class SlotComparison(NamedTuple):
     a: int
     b: int
     is_less: bool
 
     @classmethod
-    def of(cls, jump: Instruction) -> "Comparison":
+    def of(cls, jump: Instruction) -> "SlotComparison":
         return cls(jump.a, jump.b, jump.opcode is Opcode.JUMP_LESS)
 
 
-def repeated_comparisons(flow: Flow, runs_all_lanes: Callable[[int], bool]) -> dict[int, Comparison]:
+def repeated_comparisons(
+    flow: BytecodeFlow, runs_all_lanes: Callable[[int], bool]
+) -> dict[int, SlotComparison]:
     """Return the blocks that end in such a jump. Sets of comparisons are integers, with a bit for each."""
-    bits: dict[Comparison, int] = {}
+    bits: dict[SlotComparison, int] = {}
     readers: dict[int, int] = {}  # the comparisons of each slot
     known_after: dict[int, int] = {}
     repeated = {}
@@ -37,7 +39,7 @@ def repeated_comparisons(flow: Flow, runs_all_lanes: Callable[[int], bool]) -> d
                 known &= ~readers.get(slot, 0)
         last = flow.code[block.addresses[-1]] if len(block.exits) > 1 else None
         if last and last.opcode in JUMPS and runs_all_lanes(start):
-            comparison = Comparison.of(last)
+            comparison = SlotComparison.of(last)
             bit = bits.setdefault(comparison, 1 << len(bits))
             if known & bit:
                 repeated[start] = comparison

@@ -22,7 +22,7 @@ from tasuki.emulator.engine.bytecode import (
     Instruction,
     Opcode,
 )
-from tasuki.emulator.engine.codegen.program import Compiled
+from tasuki.emulator.engine.codegen.program import CompiledProgram
 from tasuki.emulator.engine.memory import WORD_BITS
 
 JUMPS = (Opcode.JUMP_EQUAL, Opcode.JUMP_UNEQUAL, Opcode.JUMP_LESS)
@@ -41,13 +41,13 @@ class Block:
     """The slots in which a lane that waits at another block may have a value while this block runs."""
 
 
-class Flow:
+class BytecodeFlow:
     """The bytecode's control flow.
 
     `blocks` are the reachable blocks by address, and the last is empty, at `end`.
     """
 
-    def __init__(self, compiled: Compiled) -> None:
+    def __init__(self, compiled: CompiledProgram) -> None:
         self._compiled = compiled
         self._bits: dict[int, int] = {}
         self._varbits = {slots.start: slots for slots in compiled.varbits}

@@ -18,11 +18,11 @@ from collections.abc import Iterator, Sequence
 
 from tasuki.emulator.engine._native import vector_bits
 from tasuki.emulator.engine.bytecode import LIMIT, Opcode
-from tasuki.emulator.engine.codegen.program import Compiled
+from tasuki.emulator.engine.codegen.program import CompiledProgram
 from tasuki.emulator.engine.jit import x86
-from tasuki.emulator.engine.jit.arithmetic import ARITHMETIC, Arithmetic
-from tasuki.emulator.engine.jit.comparisons import Comparison, repeated_comparisons
-from tasuki.emulator.engine.jit.flow import JUMPS, Block, Flow
+from tasuki.emulator.engine.jit.arithmetic import ARITHMETIC, VectorArithmetic
+from tasuki.emulator.engine.jit.comparisons import SlotComparison, repeated_comparisons
+from tasuki.emulator.engine.jit.flow import JUMPS, Block, BytecodeFlow
 from tasuki.emulator.engine.jit.widths import (
     CHOSEN,
     CONSTANTS,
@@ -40,7 +40,7 @@ from tasuki.emulator.engine.jit.x86 import (
     IF_ZERO,
     Assembly,
     Integer,
-    Memory,
+    MemoryOperand,
     WithNumber,
     integer,
     with_number,
@@ -66,7 +66,7 @@ class TooLargeError(UnsupportedError):
     """The code is sound, but would take too long to translate."""
 
 
-def translate(compiled: Compiled) -> bytes:
+def translate(compiled: CompiledProgram) -> bytes:
     """Returns code for this processor. Raises `UnsupportedError` if it must stay with the interpreter."""
     if vector_bits() not in _WIDTHS:
         raise UnsupportedError("Machine code needs an x86-64 processor with AVX2.")
@@ -78,17 +78,17 @@ def translate(compiled: Compiled) -> bytes:
 class _Translator:
     """A block's label is its address. Lanes wait on the stack, unless they go on to the next block."""
 
-    def __init__(self, compiled: Compiled) -> None:
-        self._compiled, self._flow, self._out = compiled, Flow(compiled), Assembly()
+    def __init__(self, compiled: CompiledProgram) -> None:
+        self._compiled, self._flow, self._out = compiled, BytecodeFlow(compiled), Assembly()
         self._blocks = self._flow.blocks
-        self._all_lanes = Arithmetic(self._flow, _WIDTHS[vector_bits()](self._out))
-        self._one_lane = Arithmetic(self._flow, OneLane(self._out))
+        self._all_lanes = VectorArithmetic(self._flow, _WIDTHS[vector_bits()](self._out))
+        self._one_lane = VectorArithmetic(self._flow, OneLane(self._out))
         # A program that makes copies is given one packet at a time, so all of it is treated as a zone.
         self._zone_edges = [0, self._flow.end] if compiled.fork_words else list(compiled.zones)
         self._bypasses = self._find_bypasses()
         self._repeated = repeated_comparisons(self._flow, lambda start: not self._edges_passed(start) % 2)
         self._kept_comparisons = set(self._repeated.values())
-        self._stack: dict[int | Comparison, Memory] = {}
+        self._stack: dict[int | SlotComparison, MemoryOperand] = {}
 
     def machine_code(self) -> bytes:
         out = self._out
@@ -158,10 +158,10 @@ class _Translator:
 
     # Any block
 
-    def _on_stack(self, name: int | Comparison) -> Memory:
-        return self._stack.setdefault(name, Memory(x86.RSP, len(self._stack) * WORD_BYTES))
+    def _on_stack(self, name: int | SlotComparison) -> MemoryOperand:
+        return self._stack.setdefault(name, MemoryOperand(x86.RSP, len(self._stack) * WORD_BYTES))
 
-    def _waiting(self, start: int) -> Memory:
+    def _waiting(self, start: int) -> MemoryOperand:
         return self._on_stack(start)
 
     def _send(self, lanes: int, start: int) -> None:
@@ -170,7 +170,7 @@ class _Translator:
             integer(Integer.OR_INTO_PLACE, lanes, self._waiting(start)), integer(Integer.XOR, RUNNING, lanes)
         )
 
-    def _body(self, block: Block, arithmetic: Arithmetic) -> None:
+    def _body(self, block: Block, arithmetic: VectorArithmetic) -> None:
         flow, live = self._flow, self._flow.live_in(block)
         arithmetic.live_elsewhere = block.live_elsewhere
         for place, address in enumerate(block.addresses):
@@ -189,10 +189,10 @@ class _Translator:
             x86.move_word(x86.RSI, word),
             integer(Integer.MOVE, x86.RDX, RUNNING),
             x86.CLEAR_UPPER_VECTORS * (opcode is Opcode.ESCAPE),
-            x86.call(Memory(_RUN, _OPERATIONS.get(opcode, len(_OPERATIONS)) * WORD_BYTES)),
+            x86.call(MemoryOperand(_RUN, _OPERATIONS.get(opcode, len(_OPERATIONS)) * WORD_BYTES)),
         )
 
-    def _choices(self, block: Block, arithmetic: Arithmetic) -> Iterator[tuple[int, bool]]:
+    def _choices(self, block: Block, arithmetic: VectorArithmetic) -> Iterator[tuple[int, bool]]:
         """Emit the comparison for each exit but the last. Yield the exit, and which outcome leads there."""
         last = self._flow.code[block.addresses[-1]]
         for number, target in enumerate(block.exits[:-1]):
@@ -200,10 +200,10 @@ class _Translator:
                 skipped = arithmetic.constant(number)
                 arithmetic.width.add_comparison(arithmetic.in_memory(last.a), skipped, is_less=False)
             else:
-                self._compare(Comparison.of(last), block, arithmetic)
+                self._compare(SlotComparison.of(last), block, arithmetic)
             yield target, last.opcode is not Opcode.JUMP_UNEQUAL
 
-    def _compare(self, comparison: Comparison, block: Block, arithmetic: Arithmetic) -> None:
+    def _compare(self, comparison: SlotComparison, block: Block, arithmetic: VectorArithmetic) -> None:
         if block.addresses.start in self._repeated:
             self._out.add(integer(Integer.MOVE, CHOSEN, self._on_stack(comparison)))
             return
@@ -258,7 +258,7 @@ class _Translator:
         out.place((zone, "next lane"))
         out.add(
             integer(Integer.MOVE, RUNNING, _LANES_LEFT),
-            integer(Integer.ADDRESS, SCRATCH, Memory(_LANES_LEFT, -1)),
+            integer(Integer.ADDRESS, SCRATCH, MemoryOperand(_LANES_LEFT, -1)),
             integer(Integer.AND, _LANES_LEFT, SCRATCH),
             integer(Integer.XOR, RUNNING, _LANES_LEFT),
         )

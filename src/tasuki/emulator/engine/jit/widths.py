@@ -12,7 +12,7 @@ from tasuki.emulator.engine.jit import x86
 from tasuki.emulator.engine.jit.x86 import (
     Assembly,
     Integer,
-    Memory,
+    MemoryOperand,
     Place,
     Vector,
     WithNumber,
@@ -30,14 +30,14 @@ _RUNNING_MASK, _CHOSEN_MASKS = 1, (2, 3)
 _MOST_REPEATED_BYTES = 60
 
 
-def in_part(slot: int) -> Memory:
-    return Memory(PART, slot * LANES * WORD_BYTES)
+def in_part(slot: int) -> MemoryOperand:
+    return MemoryOperand(PART, slot * LANES * WORD_BYTES)
 
 
 def _from_lane(place: Place, lane: int) -> Place:
     """Name a slot's part without the help of `PART`."""
-    if isinstance(place, Memory) and place.base == PART:
-        return Memory(SLOTS, place.offset + lane * WORD_BYTES)
+    if isinstance(place, MemoryOperand) and place.base == PART:
+        return MemoryOperand(SLOTS, place.offset + lane * WORD_BYTES)
     return place
 
 
@@ -57,15 +57,15 @@ class Width(abc.ABC):
         """Store only the lanes that run. This may overwrite the register."""
 
     @abc.abstractmethod
-    def add_comparison(self, a: Memory, b: Memory, *, is_less: bool) -> None:
+    def add_comparison(self, a: MemoryOperand, b: MemoryOperand, *, is_less: bool) -> None:
         """Emit code that leaves in `CHOSEN` the lanes where `a` equals `b`, or is less."""
 
     @abc.abstractmethod
     def _add_last_mask(self) -> None:
         """Emit code that makes `store_running` ready for the last part."""
 
-    def constant(self, word: int) -> Memory:
-        return Memory(CONSTANTS, self._out.constant((word,) * self.lanes))
+    def constant(self, word: int) -> MemoryOperand:
+        return MemoryOperand(CONSTANTS, self._out.constant((word,) * self.lanes))
 
     def load(self, register: int, source: Place) -> bytes:
         return self.encode(x86.LOAD, register, 0, source)
@@ -78,7 +78,7 @@ class Width(abc.ABC):
         out, parts, part_bytes = self._out, LANES // self.lanes, self.lanes * WORD_BYTES
         if needs_mask:
             self._add_last_mask()
-        out.add(integer(Integer.ADDRESS, PART, Memory(SLOTS, (parts - 1) * part_bytes)))
+        out.add(integer(Integer.ADDRESS, PART, MemoryOperand(SLOTS, (parts - 1) * part_bytes)))
         step = self._next_mask * needs_mask + with_number(WithNumber.ADD_LITTLE, PART, -part_bytes)
         if len(code) * (parts - 1) <= _MOST_REPEATED_BYTES:
             out.add(step.join([code] * parts))
@@ -99,18 +99,18 @@ class Avx512(Width):
     def encode(self, opcode: Vector, target: int, first: int, second: Place) -> bytes:
         return x86.evex(opcode, target, first, second)
 
-    def constant(self, word: int) -> Memory:
-        return Memory(CONSTANTS, self._out.constant((word,)), is_broadcast=True)
+    def constant(self, word: int) -> MemoryOperand:
+        return MemoryOperand(CONSTANTS, self._out.constant((word,)), is_broadcast=True)
 
     def load(self, register: int, source: Place) -> bytes:
-        if isinstance(source, Memory) and source.is_broadcast:
-            return x86.evex(x86.BROADCAST, register, 0, Memory(source.base, source.offset))
+        if isinstance(source, MemoryOperand) and source.is_broadcast:
+            return x86.evex(x86.BROADCAST, register, 0, MemoryOperand(source.base, source.offset))
         return super().load(register, source)
 
     def store_running(self, register: int, slot: int) -> bytes:
         return x86.evex(x86.STORE, register, 0, in_part(slot), mask=_RUNNING_MASK)
 
-    def add_comparison(self, a: Memory, b: Memory, *, is_less: bool) -> None:
+    def add_comparison(self, a: MemoryOperand, b: MemoryOperand, *, is_less: bool) -> None:
         low, high = _CHOSEN_MASKS
         for mask, lane in ((low, 0), (high, self.lanes)):
             if not lane or b.base == PART:
@@ -137,7 +137,7 @@ class Avx2(Width):
             + with_number(WithNumber.XOR, SCRATCH, -1)
             + x86.vex(x86.LOAD_WORD, _IDLE_SIGNS, 0, SCRATCH, bits=128)
             + self.encode(x86.BROADCAST, _IDLE_SIGNS, 0, _IDLE_SIGNS)
-            + self.encode(x86.SHIFT_LEFT, _IDLE_SIGNS, _IDLE_SIGNS, Memory(CONSTANTS, to_signs))
+            + self.encode(x86.SHIFT_LEFT, _IDLE_SIGNS, _IDLE_SIGNS, MemoryOperand(CONSTANTS, to_signs))
         )
         self._comparison = functools.cache(self._comparison_of_parts)
 
@@ -151,7 +151,7 @@ class Avx2(Width):
         blend = self.encode(x86.BLEND_BY_SIGNS, register, register, in_part(slot)) + bytes([_IDLE_SIGNS << 4])
         return blend + self.store(register, slot)
 
-    def add_comparison(self, a: Memory, b: Memory, *, is_less: bool) -> None:
+    def add_comparison(self, a: MemoryOperand, b: MemoryOperand, *, is_less: bool) -> None:
         addresses = ((PART, _from_lane(a, 0)), (_OTHER, _from_lane(b, 0)))
         self._out.add(*(integer(Integer.ADDRESS, *each) for each in addresses))
         self._out.add_shared(self._comparison(a.base == PART, b.base == PART, is_less=is_less))
@@ -160,9 +160,11 @@ class Avx2(Width):
         """Compare what lies at `PART` with what lies at `_OTHER`. A constant has only one part."""
         code = b""
         for lane in range(0, LANES, self.lanes):
-            code += self.load(0, Memory(_OTHER, b_is_a_slot * lane * WORD_BYTES))
+            code += self.load(0, MemoryOperand(_OTHER, b_is_a_slot * lane * WORD_BYTES))
             code += self._compare_part(
-                Memory(PART, a_is_a_slot * lane * WORD_BYTES), SCRATCH if lane else CHOSEN, is_less=is_less
+                MemoryOperand(PART, a_is_a_slot * lane * WORD_BYTES),
+                SCRATCH if lane else CHOSEN,
+                is_less=is_less,
             )
             if lane:
                 code += with_number(WithNumber.SHIFT_LEFT, SCRATCH, lane) + integer(
@@ -193,7 +195,7 @@ class OneLane(Avx2):
 
     store_running = store
 
-    def add_comparison(self, a: Memory, b: Memory, *, is_less: bool) -> None:
+    def add_comparison(self, a: MemoryOperand, b: MemoryOperand, *, is_less: bool) -> None:
         """Here the zero flag says that the comparison failed."""
         code = self.load(0, b) + self.load(1, a) + self._compare_part(1, CHOSEN, is_less=is_less)
         self.add_for_every_part(code + with_number(WithNumber.AND, CHOSEN, 1), needs_mask=False)

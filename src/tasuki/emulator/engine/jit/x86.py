@@ -10,7 +10,7 @@ RAX, RCX, RDX, RBX, RSP, RBP, RSI, RDI, _, _, _, _, R12, R13, R14, R15 = range(1
 _LINE_BYTES = 64
 
 
-class Memory(NamedTuple):
+class MemoryOperand(NamedTuple):
     """With `is_broadcast`, AVX-512 reads one word there for every word of the vector."""
 
     base: int
@@ -18,7 +18,7 @@ class Memory(NamedTuple):
     is_broadcast: bool = False
 
 
-Place = int | Memory
+Place = int | MemoryOperand
 """A register's number, or memory."""
 
 
@@ -132,7 +132,7 @@ def vex(opcode: Vector, target: int, first: int, second: Place, *, bits: int) ->
 
 def evex(opcode: Vector, target: int, first: int, second: Place, *, mask: int = 0) -> bytes:
     """Encode an instruction of 512 bits."""
-    is_broadcast = isinstance(second, Memory) and second.is_broadcast
+    is_broadcast = isinstance(second, MemoryOperand) and second.is_broadcast
     high_bits, operands = _operands(target, second, 8 if is_broadcast or opcode is BROADCAST else _LINE_BYTES)
     options = 0x48 | is_broadcast << 4 | mask
     head = [0x62, (high_bits ^ 7) << 5 | 0x10 | opcode.table, 0x85 | (first ^ 15) << 3, options, opcode.code]

@@ -1,4 +1,4 @@
-/* A holder in its steady state. It does what `Holder`, `Copy` and `Gates` of tasuki.forwarding.machine.custody do.
+/* A holder in its steady state. It does what `Holder`, `NodeCopy` and `Gates` of tasuki.forwarding.machine.custody do.
  *
  * No message is parsed. A holder knows the usual next message but for its cells and marks, so it builds that
  * message and compares. Anything else goes to Python.
@@ -66,7 +66,7 @@ static void pack_stamp(Buffer *out, Holder *holder, u64 serial) {
     pack_number(out, serial);
 }
 
-/* An `Update` up to its cells, for the serial after the holder's. */
+/* A `CellsUpdate` up to its cells, for the serial after the holder's. */
 static void pack_update_head(Buffer *out, Holder *holder, Copy *copy) {
     pack_array(out, 8);
     append(out, copy->name.buf, copy->name.len);
@@ -74,7 +74,7 @@ static void pack_update_head(Buffer *out, Holder *holder, Copy *copy) {
     pack_stamp(out, holder, holder->serial + 1);
 }
 
-/* A `Receipt` up to its speed. */
+/* A `CellsReceipt` up to its speed. */
 static void pack_receipt_head(Buffer *out, Holder *holder, u64 serial) {
     pack_array(out, 2);
     pack_stamp(out, holder, serial);

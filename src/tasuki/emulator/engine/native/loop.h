@@ -44,7 +44,7 @@ typedef struct Rule {
     u64 first_lane;
     Py_buffer lane_numbers;
     Py_buffer lease_ends; /* for a VNI with leases, a double for each group */
-    /* See leases.c. A VNI with leases has its `Renewals`, and a last segment has an `Exit` for each way out. */
+    /* See leases.c. A VNI with leases has its `Renewals`, and a last segment has a `GroupExit` for each way out. */
     Py_buffer renewals, windows; /* With renewals, it has a `Window` for each lane. */
     double renew_at;
     bool is_last;

@@ -113,7 +113,7 @@ typedef struct {
     u64 interpreted_runs;
 } MachineCode;
 
-/* The twin of tasuki.forwarding.packets.Allowance. */
+/* The twin of tasuki.forwarding.packets.CopyAllowance. */
 typedef struct {
     double pps, bytes_per_s, packet_s, packets, bytes, saved_s;
     u64 refilled_us;

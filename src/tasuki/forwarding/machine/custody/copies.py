@@ -8,18 +8,25 @@ from msgspec import structs
 
 from tasuki.forwarding.entries import Register
 from tasuki.forwarding.fast_path import SteadyCopy
-from tasuki.forwarding.machine.custody.log import NO_LOG, Checkpoint, Log, Membership, Record, SavedCopy
+from tasuki.forwarding.machine.custody.log import (
+    NO_LOG,
+    Checkpoint,
+    Membership,
+    Record,
+    SavedCopy,
+    WriteAheadLog,
+)
 from tasuki.forwarding.machine.custody.orders import Orders
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.traffic.marks import Marks
-from tasuki.forwarding.messages import Update
+from tasuki.forwarding.messages import CellsUpdate
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.snapshots import OrderId, Snapshot
 from tasuki.forwarding.terms import RESTORED, UNUSED, Stamp, Standing, Vote
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 
 
-class Cells(Protocol):
+class TrackedCells(Protocol):
     """An array that knows which of its cells have changed. The bytes mean nothing to the protocol."""
 
     def restore(self, page: Page, /) -> None: ...
@@ -31,19 +38,19 @@ class Cells(Protocol):
         """Copy the cells now. Return a function that packs the copy, and that any thread may call."""
 
 
-NewCells = Callable[[int, int], Cells]
+NewCells = Callable[[int, int], TrackedCells]
 """It is given a width and a size."""
 
 
-class Copy:
+class NodeCopy:
     """One register on one node. `standings` and `votes` have the node's part as a member, by generation."""
 
     def __init__(
         self,
         register: Register,
-        cells: Cells,
+        cells: TrackedCells,
         marks: Marks,
-        log: Log = NO_LOG,
+        log: WriteAheadLog = NO_LOG,
         on_synced: Callable[[], None] = lambda: None,
     ) -> None:
         self.id = register.id
@@ -94,7 +101,7 @@ class Copy:
             self.log.after_mending(partial(self._note_synced, generation))
         self._on_synced()
 
-    def start_from(self, snapshot: Snapshot, cells: Cells) -> None:
+    def start_from(self, snapshot: Snapshot, cells: TrackedCells) -> None:
         """`cells` have the snapshot's pages."""
         self.cells, self.orders, self.unreceipted_at = cells, Orders(snapshot.orders), None
         self.stamp, self._is_fuzzy = snapshot.stamp, snapshot.is_fuzzy
@@ -109,7 +116,7 @@ class Copy:
             structs.replace(head, pages=pack(), orders=orders()), membership, recovered_in
         )
 
-    def advance(self, stamp: Stamp, orders: tuple[OrderId, ...] = ()) -> Update:
+    def advance(self, stamp: Stamp, orders: tuple[OrderId, ...] = ()) -> CellsUpdate:
         """Give the present cells a new stamp, and return what has changed since the last."""
         since, self.stamp = self.stamp, stamp
         self.orders.add(orders)
@@ -120,18 +127,18 @@ class Copy:
     def for_fast_path(self) -> SteadyCopy:
         return SteadyCopy(self.id, self.cells, self._marks.table(self.id), self.recovered_in)
 
-    def whole(self) -> Update:
+    def whole(self) -> CellsUpdate:
         return self._update(None, self.cells.snapshot(), tuple(self.orders))
 
-    def _update(self, since: Stamp | None, cells: bytes, orders: tuple[OrderId, ...]) -> Update:
-        return Update(
+    def _update(self, since: Stamp | None, cells: bytes, orders: tuple[OrderId, ...]) -> CellsUpdate:
+        return CellsUpdate(
             self.id, since, self.stamp, cells, orders, self.marks, self.recovered_in, self._is_fuzzy
         )
 
-    def can_apply(self, update: Update) -> bool:
+    def can_apply(self, update: CellsUpdate) -> bool:
         return update.since is None or (RESTORED < update.since == self.stamp and not self._is_fuzzy)
 
-    def apply(self, update: Update) -> None:
+    def apply(self, update: CellsUpdate) -> None:
         self.cells.apply(update.cells, replace=update.since is None)
         self.unreceipted_at = None  # The sender has all that this copy now has.
         self._marks.apply(self.id, update.marks)
@@ -141,26 +148,26 @@ class Copy:
         self.orders.add(update.orders)
 
 
-def log_of(copies: Iterable[Copy]) -> Log:
+def log_of(copies: Iterable[NodeCopy]) -> WriteAheadLog:
     return next((copy.log for copy in copies if copy.is_the_tenants), NO_LOG)
 
 
-def _log_together(copies: Sequence[Copy], updates: Sequence[Update]) -> None:
+def _log_together(copies: Sequence[NodeCopy], updates: Sequence[CellsUpdate]) -> None:
     log_of(copies).append(tuple(updates))
     for copy in copies:
         copy.note_logged()
 
 
 def advance_together(
-    copies: Sequence[Copy], stamp: Stamp, orders: Mapping[str, tuple[OrderId, ...]]
-) -> list[Update]:
+    copies: Sequence[NodeCopy], stamp: Stamp, orders: Mapping[str, tuple[OrderId, ...]]
+) -> list[CellsUpdate]:
     """Give copies a new stamp. Log what has changed since the last, and return it."""
     updates = [copy.advance(stamp, orders.get(copy.id, ())) for copy in copies]
     _log_together(copies, updates)
     return updates
 
 
-def apply_together(copies: Mapping[str, Copy], updates: Iterable[Update]) -> bool:
+def apply_together(copies: Mapping[str, NodeCopy], updates: Iterable[CellsUpdate]) -> bool:
     """Apply all that is new or nothing, so that a packet's writes stay together. Say if it was all."""
     news = [each for each in updates if each.register in copies and copies[each.register].stamp < each.stamp]
     if not all(copies[update.register].can_apply(update) for update in news):
@@ -172,26 +179,28 @@ def apply_together(copies: Mapping[str, Copy], updates: Iterable[Update]) -> boo
     return True
 
 
-def have_one_user(copies: Iterable[Copy]) -> bool:
+def have_one_user(copies: Iterable[NodeCopy]) -> bool:
     """Say whether only one generation on this node names these copies."""
     return all(len(copy.generations) == 1 for copy in copies)
 
 
-class _Stored(NamedTuple):
+class _StoredSnapshot(NamedTuple):
     """A stored snapshot, its pages that have come so far, and the generation that is to use them."""
 
     generation: int
     head: Snapshot
-    cells: Cells
+    cells: TrackedCells
 
 
-class Copies:
+class RegisterCopies:
     """A copy lasts while a generation names it, or while the leader has this node keep it."""
 
-    def __init__(self, new_cells: NewCells, new_buckets: NewCells, marks: Marks, log: Log = NO_LOG) -> None:
-        self.by_id: dict[str, Copy] = {}
+    def __init__(
+        self, new_cells: NewCells, new_buckets: NewCells, marks: Marks, log: WriteAheadLog = NO_LOG
+    ) -> None:
+        self.by_id: dict[str, NodeCopy] = {}
         self._new_cells, self._new_buckets, self._marks, self._log = new_cells, new_buckets, marks, log
-        self._restoring: dict[str, _Stored] = {}
+        self._restoring: dict[str, _StoredSnapshot] = {}
         self.on_synced: Callable[[], None] = lambda: None
 
     def restore(self, register: Register, generation: int, part: Snapshot) -> None:
@@ -201,11 +210,13 @@ class Copies:
         """
         stored = self._restoring.get(register.id)
         if stored is None or stored.generation != generation or not part.pages:
-            stored = self._restoring[register.id] = _Stored(generation, part, self._cells_for(register))
+            stored = self._restoring[register.id] = _StoredSnapshot(
+                generation, part, self._cells_for(register)
+            )
         for page in part.pages:
             stored.cells.restore(page)
 
-    def attach(self, register: Register, generation: Generation) -> Copy:
+    def attach(self, register: Register, generation: NodeGeneration) -> NodeCopy:
         """Return the copy that a new generation names. It takes a stored snapshot of a higher stamp."""
         stored = self._restoring.pop(register.id, None)
         copy = self._add(register) if (is_new := register.id not in self.by_id) else self.by_id[register.id]
@@ -217,7 +228,7 @@ class Copies:
                 has_changed = True
             elif copy.stamp < head.stamp:
                 cells = stored.cells.snapshot()
-                whole = Update(
+                whole = CellsUpdate(
                     copy.id, None, head.stamp, cells, head.orders, head.marks, is_fuzzy=head.is_fuzzy
                 )
                 apply_together(self.by_id, [whole])
@@ -277,8 +288,8 @@ class Copies:
             copy = self.by_id[record.register]
             copy.standings, copy.votes = record.standings, record.votes
 
-    def _add(self, register: Register) -> Copy:
-        copy = Copy(register, self._cells_for(register), self._marks, self._log, self.on_synced)
+    def _add(self, register: Register) -> NodeCopy:
+        copy = NodeCopy(register, self._cells_for(register), self._marks, self._log, self.on_synced)
         self.by_id[register.id] = copy
         return copy
 
@@ -286,7 +297,7 @@ class Copies:
         del self.by_id[register_id]
         self._marks.forget(register_id)
 
-    def _cells_for(self, register: Register) -> Cells:
+    def _cells_for(self, register: Register) -> TrackedCells:
         new = self._new_buckets if register.name.startswith(BUCKETS_PREFIX) else self._new_cells
         return new(register.width_bits, register.size)
 

@@ -12,36 +12,44 @@ import msgspec
 
 from tasuki.forwarding.entries import Arbiter, Export, Import, Purpose, Run
 from tasuki.forwarding.fast_path import FastPath
-from tasuki.forwarding.machine.custody.copies import Cells, Copies, have_one_user
+from tasuki.forwarding.machine.custody.copies import RegisterCopies, TrackedCells, have_one_user
 from tasuki.forwarding.machine.custody.gates import Gates
-from tasuki.forwarding.machine.custody.holder import Holder, Role
+from tasuki.forwarding.machine.custody.holder import Holder, HolderRole
 from tasuki.forwarding.machine.custody.offload import Offload
-from tasuki.forwarding.machine.custody.relays import Address, Relay
+from tasuki.forwarding.machine.custody.relays import Address, StreamRelay
 from tasuki.forwarding.machine.custody.switchover import Quiesce
 from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.custody.voter import Voter
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
-from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Watch, Writes
+from tasuki.forwarding.messages import (
+    Broken,
+    CellsReceipt,
+    CellWrites,
+    Grant,
+    Status,
+    StreamMessage,
+    WatchCover,
+)
 from tasuki.forwarding.node import Phase, Progress
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import RESTORED, Holding
 
 
 @dataclass(slots=True)
-class _Share:
+class _GenerationShare:
     """This node's part in one generation's registers. `holder_of` is by register."""
 
-    generation: Generation
+    generation: NodeGeneration
     holders: list[Holder] = field(default_factory=list)
     holder_of: dict[str, Holder] = field(default_factory=dict)
     ends: list[End] = field(default_factory=list)
-    stations: dict[Address, End | Relay] = field(default_factory=dict)
+    stations: dict[Address, End | StreamRelay] = field(default_factory=dict)
 
 
 class Custody:
-    def __init__(self, traffic: Traffic, copies: Copies, fast_path: FastPath | None) -> None:
+    def __init__(self, traffic: NodeTraffic, copies: RegisterCopies, fast_path: FastPath | None) -> None:
         self.offload = Offload(traffic, fast_path)
         self._stirred: dict[Vertex, None] = {}
         self._has_news = False
@@ -49,7 +57,7 @@ class Custody:
         self.gates = Gates(traffic, self._stirred)
         self._traffic = traffic
         self._transfers = Transfers()
-        self._shares: dict[int, _Share] = {}
+        self._shares: dict[int, _GenerationShare] = {}
         self._kept: Collection[str] = ()
         self._to_review: dict[str, None] = {}
         self._to_ping: dict[End, None] = {}
@@ -62,10 +70,10 @@ class Custody:
 
     # Generations
 
-    def add(self, generation: Generation) -> None:
+    def add(self, generation: NodeGeneration) -> None:
         self.offload.reclaim(generation.routes.deployment)
         self.account()
-        share, runs = _Share(generation), dict[str, list[Vertex]]()
+        share, runs = _GenerationShare(generation), dict[str, list[Vertex]]()
         for vertex in generation.vertices:
             if vertex.entry.watched:
                 station = self._new_station(vertex)
@@ -81,7 +89,7 @@ class Custody:
             self._shares[generation.number] = share
             self.review(generation)
 
-    def _new_station(self, vertex: Vertex) -> End | Relay:
+    def _new_station(self, vertex: Vertex) -> End | StreamRelay:
         action, generation = vertex.entry.action, vertex.generation
         if isinstance(action, Export | Import):
             copies = {each.id: self._copies.attach(each, generation) for each in action.registers}
@@ -91,9 +99,9 @@ class Custody:
             return Voter(
                 vertex, self._traffic, [self._copies.attach(r, generation) for r in action.registers]
             )
-        return Relay(vertex, self._traffic)
+        return StreamRelay(vertex, self._traffic)
 
-    def _add_holder(self, share: _Share, runs: list[Vertex], ends: list[End]) -> None:
+    def _add_holder(self, share: _GenerationShare, runs: list[Vertex], ends: list[End]) -> None:
         first = (runs[0] if runs else ends[0].vertex).entry.action
         registers = (runs[0] if runs else ends[0].vertex).registers
         copies = [self._copies.attach(register, share.generation) for register in registers]
@@ -117,11 +125,11 @@ class Custody:
         for run in runs:
             run.holder, run.gate, run.duty = holder.number, holder.gate, Duty.HOLD
 
-    def cells_of(self, run: Vertex) -> dict[str, Cells]:
+    def cells_of(self, run: Vertex) -> dict[str, TrackedCells]:
         """Return the cells that an entry runs on, by the name of their array."""
         return {register.name: self._copies.by_id[register.id].cells for register in run.registers}
 
-    def remove(self, generation: Generation) -> None:
+    def remove(self, generation: NodeGeneration) -> None:
         """Remove a generation, whose holders must have been reclaimed and their packets accounted for."""
         self.offload.reclaim_relays(generation.number)
         if share := self._shares.pop(generation.number, None):
@@ -177,10 +185,10 @@ class Custody:
             return
         if isinstance(message, Status) and (share.generation.order or share.generation.is_mending):
             self._has_news = True
-        if isinstance(message, Receipt):
+        if isinstance(message, CellsReceipt):
             slowest = min(message.bytes_per_s, self._traffic.links.bytes_per_s(neighbour))
             message = msgspec.structs.replace(message, bytes_per_s=slowest)
-        if isinstance(message, Watch):
+        if isinstance(message, WatchCover):
             self._receive_watch(station, message)
         elif isinstance(station, End):
             self._receive_at_end(share, station, message)
@@ -189,10 +197,10 @@ class Custody:
             self._receive_at_arbiter(station, message)
         else:
             station.take(message)
-            if isinstance(message, Writes | Receipt):
+            if isinstance(message, CellWrites | CellsReceipt):
                 self.offload.offload_relay(station, goes_back=message.goes_back)
 
-    def _receive_watch(self, station: End | Relay, watch: Watch) -> None:
+    def _receive_watch(self, station: End | StreamRelay, watch: WatchCover) -> None:
         """It may come from a relay, and so says nothing of the far end."""
         if isinstance(station, End):
             station.is_watched = True
@@ -213,7 +221,7 @@ class Custody:
             self.review(voter.generation)
             self._review_all()  # This node may be a holder of the same copies in another generation.
 
-    def _receive_at_end(self, share: _Share, end: End, message: StreamMessage) -> None:
+    def _receive_at_end(self, share: _GenerationShare, end: End, message: StreamMessage) -> None:
         self.offload.reclaim(share.generation.routes.deployment)
         holder = _holder_at(share, end)
         is_steady = False
@@ -229,9 +237,9 @@ class Custody:
         elif isinstance(message, Status):
             self.account()
             end.take_status(message)
-        elif isinstance(message, Receipt):
+        elif isinstance(message, CellsReceipt):
             is_steady = holder is not None and self._take_receipt(holder, message)
-        elif isinstance(message, Writes):
+        elif isinstance(message, CellWrites):
             self.account()
             is_steady = end.take_writes(message) and holder is not None and self._follows_steadily(holder)
         if is_steady and holder:
@@ -239,7 +247,7 @@ class Custody:
         else:
             self.review(share.generation)
 
-    def _take_receipt(self, holder: Holder, receipt: Receipt) -> bool:
+    def _take_receipt(self, holder: Holder, receipt: CellsReceipt) -> bool:
         """Say whether it needs no review."""
         is_of_the_same_term = holder.receipt.term == receipt.stamp.term
         holder.bytes_per_s = receipt.bytes_per_s
@@ -249,7 +257,7 @@ class Custody:
     def _follows_steadily(self, holder: Holder) -> bool:
         """If some writes can change no role here, send their receipt. Say whether it was sent."""
         own, number = holder.stamp, holder.generation.number
-        is_steady = holder.role is Role.FOLLOWING and own.term == (number, holder.standing.round)
+        is_steady = holder.role is HolderRole.FOLLOWING and own.term == (number, holder.standing.round)
         if (
             is_steady
             and holder.is_the_only_user
@@ -264,10 +272,10 @@ class Custody:
             if neighbour not in share.generation.loading:
                 self._break_streams(share, (neighbour,))
 
-    def _break_streams(self, share: _Share, neighbours: Collection[str]) -> None:
+    def _break_streams(self, share: _GenerationShare, neighbours: Collection[str]) -> None:
         number = share.generation.number
         for (sender, tag, goes_back), station in share.stations.items():
-            if sender in neighbours and isinstance(station, Relay):
+            if sender in neighbours and isinstance(station, StreamRelay):
                 self.offload.reclaim_relays(number)
                 station.lose(Broken(tag, number, goes_back))
             elif sender in neighbours and isinstance(station, End):
@@ -285,30 +293,30 @@ class Custody:
 
     # Planned outages: see `outages.py`
 
-    def watch(self, generation: Generation) -> None:
+    def watch(self, generation: NodeGeneration) -> None:
         """Have the holders say whether they are covered. Most never need to."""
         for station in dict.fromkeys(self._share_of(generation).stations.values()):
             if not station.vertex.closed:
                 station.watch()
 
-    def _share_of(self, generation: Generation) -> _Share:
-        return self._shares.get(generation.number) or _Share(generation)
+    def _share_of(self, generation: NodeGeneration) -> _GenerationShare:
+        return self._shares.get(generation.number) or _GenerationShare(generation)
 
-    def are_covered(self, generation: Generation) -> bool:
+    def are_covered(self, generation: NodeGeneration) -> bool:
         """Say whether each register with a member or a stream here is paired, over two whole streams."""
         share = self._share_of(generation)
         in_use = (each for each in share.stations.values() if each.vertex.is_open)
         stations = (_holder_at(share, each) if isinstance(each, End) else each for each in in_use)
         return all(each and each.are_both_covered for each in stations)
 
-    def may_seal(self, generation: Generation) -> bool:
+    def may_seal(self, generation: NodeGeneration) -> bool:
         share = self._share_of(generation)
-        holders = (holder for holder in share.holders if holder.role is not Role.OVER)
+        holders = (holder for holder in share.holders if holder.role is not HolderRole.OVER)
         return self.are_covered(generation) and all(
             each.follows_a_runner and not each.pair.wants_to_run for each in holders
         )
 
-    def suspend(self, generation: Generation) -> None:
+    def suspend(self, generation: NodeGeneration) -> None:
         """Break a generation's streams. Its members keep their cells, standings and votes."""
         self.reclaim(generation)
         self.offload.reclaim_relays(generation.number)
@@ -321,7 +329,7 @@ class Custody:
             holder.switchover.is_aside = True
         self.review(generation)
 
-    def resume(self, generation: Generation) -> None:
+    def resume(self, generation: NodeGeneration) -> None:
         share = self._share_of(generation)
         for station in share.stations.values():
             station.is_muted = False
@@ -329,7 +337,7 @@ class Custody:
             end.ping()
         self.review(generation)
 
-    def has_mended(self, generation: Generation) -> bool:
+    def has_mended(self, generation: NodeGeneration) -> bool:
         share = self._share_of(generation)
         are_in_place = all(holder.is_in_place for holder in share.holders)
         return not generation.is_sealed and are_in_place and self.are_covered(generation)
@@ -344,7 +352,7 @@ class Custody:
     def settled(self) -> bool:
         return not (self._to_review or self._stirred or self._has_news)
 
-    def review(self, generation: Generation) -> None:
+    def review(self, generation: NodeGeneration) -> None:
         """Have a generation's deployment reviewed before the node's turn ends."""
         if self._shares:
             self._to_review[generation.routes.deployment] = None
@@ -373,13 +381,15 @@ class Custody:
             for share in shares:
                 self._act_on_review(share)
 
-    def _act_on_review(self, share: _Share) -> None:
+    def _act_on_review(self, share: _GenerationShare) -> None:
         for holder in share.holders:
             self._assign(holder)
-            if holder.role is Role.OVER and holder.switchover.is_aside:
+            if holder.role is HolderRole.OVER and holder.switchover.is_aside:
                 for end in holder.ends:  # The other would take it for stuck, and never ask for the vote.
                     end.mute()
-            for end in holder.sources if holder.role is not Role.OVER and not holder.is_replaced else ():
+            for end in (
+                holder.sources if holder.role is not HolderRole.OVER and not holder.is_replaced else ()
+            ):
                 if end in holder.ends or not holder.has_base:
                     registers = [copy.id for copy in holder.copies if copy.id in end.copies]
                     self._transfers.fetch_if_needed(end, registers, may_subscribe=not holder.has_base)
@@ -390,7 +400,7 @@ class Custody:
         self._has_news |= news != self._reported.get(share.generation.number)
         self._reported[share.generation.number] = news
 
-    def _tell_far_end(self, share: _Share, end: End) -> None:
+    def _tell_far_end(self, share: _GenerationShare, end: End) -> None:
         holder, needs_a_base = _holder_at(share, end), any(map(_needs_a_base, _receivers(share, end)))
         end.tell(
             feeds=holder is not None and holder.is_running and holder.end_in_use is end,
@@ -433,7 +443,7 @@ class Custody:
             return run.is_resumed and not vertex.gated_packets  # Any other serves controllers too.
         end = next(end for end in share.ends if end.vertex is vertex)
         if holder := _holder_at(share, end):
-            return holder.role is Role.OVER
+            return holder.role is HolderRole.OVER
         is_hopeless = end.is_broken and vertex.generation.superseded
         return end.goes_back or is_hopeless or bool(end.peer and end.peer.needs_nothing)
 
@@ -491,7 +501,7 @@ class Custody:
         elif on_outcome:
             on_outcome(False)
 
-    def reclaim(self, generation: Generation) -> None:
+    def reclaim(self, generation: NodeGeneration) -> None:
         """Take in all that the loop has done, the packets at the fast path's gates included."""
         self.offload.reclaim(generation.routes.deployment)
         self.account()
@@ -512,7 +522,7 @@ def _lacks_its_cells(run: Vertex) -> bool:
     return run.is_open and run.duty is Duty.BUFFER and not run.was_vacated
 
 
-def _holder_at(share: _Share, end: End) -> Holder | None:
+def _holder_at(share: _GenerationShare, end: End) -> Holder | None:
     """Return the holder that an end joins to its partner. The end of a hand-over has no such holder."""
     return None if end.purpose is Purpose.HAND_OVER else share.holder_of[next(iter(end.copies))]
 
@@ -520,16 +530,17 @@ def _holder_at(share: _Share, end: End) -> Holder | None:
 def _is_from_the_far_end(message: StreamMessage) -> bool:
     """Say whether a message proves that its stream is whole. An odd round's receipt may be the arbiter's."""
     return not (
-        isinstance(message, Broken | Grant) or (isinstance(message, Receipt) and message.stamp.is_unpaired)
+        isinstance(message, Broken | Grant)
+        or (isinstance(message, CellsReceipt) and message.stamp.is_unpaired)
     )
 
 
-def _receivers(share: _Share, end: End) -> Iterator[Holder]:
+def _receivers(share: _GenerationShare, end: End) -> Iterator[Holder]:
     return (holder for holder in share.holders if end in holder.sources)
 
 
 def _needs_a_base(holder: Holder) -> bool:
-    return not (holder.has_base or holder.role is Role.OVER)
+    return not (holder.has_base or holder.role is HolderRole.OVER)
 
 
 def _is_catching_up(holder: Holder) -> bool:

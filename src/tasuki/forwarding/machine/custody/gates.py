@@ -13,9 +13,9 @@ being run.
 from collections.abc import Callable, Sequence
 
 from tasuki.forwarding.fast_path import Reclaimed
-from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.machine.vertex import Digests, Gate, Lot, Vertex
+from tasuki.forwarding.machine.outbox import PacketBatch
+from tasuki.forwarding.machine.traffic import NodeTraffic
+from tasuki.forwarding.machine.vertex import Digests, Gate, GateLot, Vertex
 from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE
 from tasuki.forwarding.terms import Stamp
 
@@ -32,7 +32,7 @@ LONGEST_BACKLOG_S = 0.05
 class Gates:
     """`stirred` gets the entries that are to be examined."""
 
-    def __init__(self, traffic: Traffic, stirred: dict[Vertex, None]) -> None:
+    def __init__(self, traffic: NodeTraffic, stirred: dict[Vertex, None]) -> None:
         self._traffic = traffic
         self._stirred = stirred
         self._lagging: dict[Gate, None] = {}
@@ -52,7 +52,7 @@ class Gates:
     ) -> None:
         """Put all that has come to a gate behind the export that has just been made, which had this size."""
         digests = _withhold(gate, [None] * len(gate.runs[0].digests))
-        gate.lots.append(Lot(stamp, gate.unstamped, digests, size_bytes, on_outcome))
+        gate.lots.append(GateLot(stamp, gate.unstamped, digests, size_bytes, on_outcome))
         gate.unstamped, self._traffic.busy_gates[gate] = [], None
         self._review(gate)
 
@@ -68,7 +68,7 @@ class Gates:
         if ticks > max(gate.lag_ticks, _LEAST_LAG_TICKS - 1):
             gate.lag_ticks, self._lagging[gate] = min(ticks, _MOST_LAG_TICKS), None
 
-    def hand_over(self, gate: Gate) -> tuple[list[tuple[Batch, int]], Batch, int]:
+    def hand_over(self, gate: Gate) -> tuple[list[tuple[PacketBatch, int]], PacketBatch, int]:
         """Empty a gate for a datapath. Return each lot's packets and ticks, later packets, and the lag."""
         lots = [(self._traffic.take_from_gate(lot.pieces), lot.ticks) for lot in gate.lots]
         handed = lots, self._traffic.take_from_gate(gate.unstamped), gate.lag_ticks
@@ -83,10 +83,10 @@ class Gates:
         for kind, made in zip(gate.runs[0].digests, reclaimed.receipted_digests, strict=False):
             kind.take_new(withhold=False, until=made)
         for export in reclaimed.exports:
-            pieces = self._traffic.keep_at_gate(Batch(export.records, export.origins))
+            pieces = self._traffic.keep_at_gate(PacketBatch(export.records, export.origins))
             digests = _withhold(gate, export.digests_made)
             gate.lots.append(
-                Lot(export.updates[0].stamp, pieces, digests, export.cell_bytes, None, export.ticks)
+                GateLot(export.updates[0].stamp, pieces, digests, export.cell_bytes, None, export.ticks)
             )
             self._traffic.busy_gates[gate] = None
         self._note_lag(gate, reclaimed.lag_ticks)
@@ -119,7 +119,7 @@ class Gates:
         self.empty(gate, is_safe=False)
         self._lagging.pop(gate, None)
 
-    def _end(self, gate: Gate, lot: Lot, *, is_safe: bool) -> None:
+    def _end(self, gate: Gate, lot: GateLot, *, is_safe: bool) -> None:
         self._traffic.leave_gate(lot.pieces, is_safe=is_safe)
         for kind, numbers in lot.digests:
             if is_safe:

@@ -24,19 +24,19 @@ from typing import cast
 
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder, Subscriber
-from tasuki.forwarding.machine.custody.copies import Copy, advance_together, have_one_user, log_of
+from tasuki.forwarding.machine.custody.copies import NodeCopy, advance_together, have_one_user, log_of
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.switchover import Quiesce, Switchover
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.vertex import Duty, Gate, Vertex
-from tasuki.forwarding.messages import Pair, Receipt, Update
+from tasuki.forwarding.messages import CellsReceipt, CellsUpdate, Pair
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Conclusion, ReplicaSet, Stamp, Standing, Vote, concluded
 
 
-class Role(enum.Enum):
+class HolderRole(enum.Enum):
     WAITING = "it has no base yet"
     RUNNING = "it runs packets, and the other holder follows"
     FOLLOWING = "it applies the other holder's writes, and sends receipts"
@@ -45,18 +45,26 @@ class Role(enum.Enum):
     OVER = "it will never run a packet or send a receipt again"
 
 
-MOVES: Mapping[Role, frozenset[Role]] = {
-    Role.WAITING: frozenset({Role.RUNNING, Role.FOLLOWING, Role.UNPAIRED, Role.BEHIND, Role.OVER}),
-    Role.RUNNING: frozenset({Role.FOLLOWING, Role.UNPAIRED, Role.BEHIND, Role.OVER}),
-    Role.FOLLOWING: frozenset({Role.RUNNING, Role.UNPAIRED, Role.BEHIND, Role.OVER}),
-    Role.UNPAIRED: frozenset({Role.RUNNING, Role.FOLLOWING, Role.BEHIND, Role.OVER}),
-    Role.BEHIND: frozenset({Role.FOLLOWING, Role.UNPAIRED, Role.OVER}),
-    Role.OVER: frozenset(),
+MOVES: Mapping[HolderRole, frozenset[HolderRole]] = {
+    HolderRole.WAITING: frozenset(
+        {HolderRole.RUNNING, HolderRole.FOLLOWING, HolderRole.UNPAIRED, HolderRole.BEHIND, HolderRole.OVER}
+    ),
+    HolderRole.RUNNING: frozenset(
+        {HolderRole.FOLLOWING, HolderRole.UNPAIRED, HolderRole.BEHIND, HolderRole.OVER}
+    ),
+    HolderRole.FOLLOWING: frozenset(
+        {HolderRole.RUNNING, HolderRole.UNPAIRED, HolderRole.BEHIND, HolderRole.OVER}
+    ),
+    HolderRole.UNPAIRED: frozenset(
+        {HolderRole.RUNNING, HolderRole.FOLLOWING, HolderRole.BEHIND, HolderRole.OVER}
+    ),
+    HolderRole.BEHIND: frozenset({HolderRole.FOLLOWING, HolderRole.UNPAIRED, HolderRole.OVER}),
+    HolderRole.OVER: frozenset(),
 }
 """Only a holder that needs no vote goes from `BEHIND` to `UNPAIRED`, or from `UNPAIRED` to `FOLLOWING`."""
 
-_PAIRED = (Role.WAITING, Role.RUNNING, Role.FOLLOWING)
-_NO_PACKETS = Batch(b"", b"")
+_PAIRED = (HolderRole.WAITING, HolderRole.RUNNING, HolderRole.FOLLOWING)
+_NO_PACKETS = PacketBatch(b"", b"")
 
 
 class Holder:
@@ -69,10 +77,10 @@ class Holder:
     def __init__(
         self,
         node: str,
-        generation: Generation,
+        generation: NodeGeneration,
         *,
         is_owner: bool,
-        copies: Sequence[Copy],
+        copies: Sequence[NodeCopy],
         runs: Sequence[Vertex],
         ends: Sequence[End],
         sources: Sequence[End],
@@ -83,7 +91,7 @@ class Holder:
         self.generation, self.is_owner = generation, is_owner
         self.copies, self.runs, self.ends, self.sources = copies, runs, ends, sources
         self.number = (runs[0] if runs else ends[0].vertex).tag
-        self.role = Role.WAITING
+        self.role = HolderRole.WAITING
         self.has_base = self.is_offloaded = False
         self.began_on: set[tuple[str, Stamp]] = set()  # Each register's stamp, as an owner took it over.
         self.vote = Vote()
@@ -98,7 +106,7 @@ class Holder:
         self._has_an_heir = False
         self._yielded_at: Stamp | None = None
         self._closed_at: Stamp | None = None
-        self._unreceipted: list[list[Update]] = []
+        self._unreceipted: list[list[CellsUpdate]] = []
         self._route: tuple[End, int] | None = None  # The one in use, and how often it had been repaired.
         self._receipted = UNUSED
         self._arbiter_fed_at: tuple[int, int] | None = None  # Its round, and how often the way had broken.
@@ -111,7 +119,7 @@ class Holder:
 
     @property
     def is_running(self) -> bool:
-        return self.role in (Role.RUNNING, Role.UNPAIRED)
+        return self.role in (HolderRole.RUNNING, HolderRole.UNPAIRED)
 
     @property
     def is_lone(self) -> bool:
@@ -135,7 +143,7 @@ class Holder:
     @property
     def _end_to_the_arbiter(self) -> End | None:
         """The witness's end, while the arbiter is to follow this holder's writes and is in reach."""
-        if self.role is not Role.UNPAIRED or self.gate is None or self.is_lone:
+        if self.role is not HolderRole.UNPAIRED or self.gate is None or self.is_lone:
             return None
         return None if (witness := self.ends[-1]).reach is Reach.NOWHERE else witness
 
@@ -147,13 +155,13 @@ class Holder:
     @property
     def standing(self) -> Standing:
         is_decisive = self._has_won or self._has_the_last_word or not self._needs_votes
-        return Standing(self._round, self.is_running, self.role is Role.OVER, is_decisive)
+        return Standing(self._round, self.is_running, self.role is HolderRole.OVER, is_decisive)
 
     @property
     def pair(self) -> Pair:
         """What the other holder and the arbiter are to know."""
         own = self.stamp
-        has_caught_up = self.role is Role.BEHIND and own.generation == self.generation.number
+        has_caught_up = self.role is HolderRole.BEHIND and own.generation == self.generation.number
         has_a_use_for_them = self.switchover.wants_its_place or any(run.held for run in self.runs)
         return Pair(
             round=self._round,
@@ -161,10 +169,10 @@ class Holder:
             asks=self.asks,
             caught_up_in=own.round if has_caught_up else None,
             has_won=self._has_won and bool(self.runs),
-            wants_to_run=self.role is Role.FOLLOWING and has_a_use_for_them,
+            wants_to_run=self.role is HolderRole.FOLLOWING and has_a_use_for_them,
             yielded_at=self._yielded_at,
             closed_at=self._closed_at,
-            is_stuck=self.role is Role.OVER or self._waits_in_vain,
+            is_stuck=self.role is HolderRole.OVER or self._waits_in_vain,
             is_covered=self._is_covered,
             takes_packets=self.switchover.takes_packets,
             takes_turns=self.switchover.takes_turns,
@@ -172,7 +180,9 @@ class Holder:
 
     @property
     def _is_covered(self) -> bool:
-        return self.role in (Role.RUNNING, Role.FOLLOWING) and not any(end.is_broken for end in self.ends)
+        return self.role in (HolderRole.RUNNING, HolderRole.FOLLOWING) and not any(
+            end.is_broken for end in self.ends
+        )
 
     @property
     def are_both_covered(self) -> bool:
@@ -185,7 +195,7 @@ class Holder:
         """Whether the other holder was running the packets of this round when it last spoke."""
         end = self.end_in_use
         is_other_running = bool(end and end.peer and end.peer.runs(self.copies[0].id))
-        return self.role is Role.FOLLOWING and is_other_running and bool(self._pairs)
+        return self.role is HolderRole.FOLLOWING and is_other_running and bool(self._pairs)
 
     @property
     def stands_in(self) -> bool:
@@ -200,11 +210,13 @@ class Holder:
     @property
     def duty(self) -> Duty:
         """What is to become of its packets now."""
-        if self.role is Role.UNPAIRED and (self.gate is None or self.is_lone or self._end_to_the_arbiter):
+        if self.role is HolderRole.UNPAIRED and (
+            self.gate is None or self.is_lone or self._end_to_the_arbiter
+        ):
             return Duty.RUN
         if self.is_replaced or self._waits_in_vain or any(pair.is_stuck for pair in self._partners()):
             return Duty.BUFFER
-        if self.role is Role.WAITING:
+        if self.role is HolderRole.WAITING:
             return Duty.HOLD
         if self.end_in_use is None and self._needs_votes:
             # Once a holder has refused packets, it accepts no more until it is sure to run them. They could
@@ -217,7 +229,7 @@ class Holder:
             return Duty.RUN
         if self.is_owner:
             return Duty.PASS
-        return Duty.BUFFER if self.role is Role.BEHIND and self.generation.superseded else Duty.HOLD
+        return Duty.BUFFER if self.role is HolderRole.BEHIND and self.generation.superseded else Duty.HOLD
 
     @property
     def _newest(self) -> Stamp:
@@ -255,7 +267,9 @@ class Holder:
     def asks(self) -> bool:
         """A standby that no packet can reach asks only to conclude the generation, or it would stop them."""
         has_a_use = self.is_owner or self.generation.superseded or any(run.entry.sources for run in self.runs)
-        is_undecided = self.role in _PAIRED or (self.role is Role.OVER and not self.standing.is_decisive)
+        is_undecided = self.role in _PAIRED or (
+            self.role is HolderRole.OVER and not self.standing.is_decisive
+        )
         may_ask = self._needs_votes and has_a_use and self.generation.awake and is_undecided
         return may_ask and self.end_in_use is None
 
@@ -266,7 +280,7 @@ class Holder:
 
     # The base
 
-    def _judge(self, copy: Copy) -> Conclusion:
+    def _judge(self, copy: NodeCopy) -> Conclusion:
         """Judge all earlier generations of one register."""
         heard = [end.peer for end in self.sources if end.peer and copy.id in end.copies]
         heard = [status for status in heard if status.offers[copy.id].stamp <= copy.stamp]
@@ -287,7 +301,7 @@ class Holder:
             return verdict
         return Conclusion.WHOLE
 
-    def _expects_more_of(self, copy: Copy) -> bool:
+    def _expects_more_of(self, copy: NodeCopy) -> bool:
         """Say whether an earlier member that is in touch has yet to finish, or to send its cells.
 
         An arbiter is of use only beside a holder.
@@ -310,7 +324,7 @@ class Holder:
     @property
     def _waits_in_vain(self) -> bool:
         """Whether only a repair of its routes, or the leader, can give it a base."""
-        if self.role is not Role.WAITING or not self.generation.awake:
+        if self.role is not HolderRole.WAITING or not self.generation.awake:
             return False
         if not self.is_owner and self.end_in_use:
             return False
@@ -330,7 +344,7 @@ class Holder:
         """Make each move that is due."""
         if self.is_offloaded:
             raise RuntimeError("A holder must be reclaimed from the fast path before it is reviewed.")
-        if self.role is not Role.OVER:
+        if self.role is not HolderRole.OVER:
             self._follow_other_writers()
             self._follow_routes()
             if self.generation.awake:
@@ -344,28 +358,28 @@ class Holder:
 
     def resign(self) -> None:
         """End at once, since the generation is being removed."""
-        self._become(Role.OVER)
+        self._become(HolderRole.OVER)
         if self.gate:
             self._gates.forget(self.gate)
         self.review()
 
-    def _become(self, role: Role) -> None:
+    def _become(self, role: HolderRole) -> None:
         if role is not self.role and role not in MOVES[self.role]:
             raise RuntimeError(f"A holder cannot go from {self.role.name} to {role.name}.")
         self.role = role
-        if role in (Role.UNPAIRED, Role.BEHIND, Role.OVER):
+        if role in (HolderRole.UNPAIRED, HolderRole.BEHIND, HolderRole.OVER):
             self._unreceipted.clear()
-        if self.gate and role is Role.BEHIND:
+        if self.gate and role is HolderRole.BEHIND:
             self._gates.empty(self.gate, is_safe=False)
 
     def _follow_other_writers(self) -> None:
         own, newest, number = self.stamp, self._newest, self.generation.number
         self.has_base |= own.generation >= number
         if newest.term > max(own.term, (number, 0)) or own.generation > number:
-            self._become(Role.BEHIND)
+            self._become(HolderRole.BEHIND)
         elif own.generation == number and own != self._written:
             self.take_receipt(own)  # The holder that wrote this stamp had all earlier writes.
-            self._become(Role.BEHIND if own.is_unpaired else Role.FOLLOWING)
+            self._become(HolderRole.BEHIND if own.is_unpaired else HolderRole.FOLLOWING)
             self._round = self._round if own.is_unpaired else own.round
 
     def _follow_routes(self) -> None:
@@ -385,14 +399,14 @@ class Holder:
             end.write([copy.whole() for copy in self.copies])
 
     def _begin(self) -> None:
-        if self.role is not Role.WAITING:
+        if self.role is not HolderRole.WAITING:
             return
         self._look_for_a_base()
         if self.has_base and self.is_owner and not self._has_won:
             self.began_on = {(copy.id, copy.stamp) for copy in self.copies}
-            self._start_running(Role.RUNNING, Stamp(self.generation.number, 0, 0))
+            self._start_running(HolderRole.RUNNING, Stamp(self.generation.number, 0, 0))
         elif self.has_base:
-            self._become(Role.FOLLOWING)
+            self._become(HolderRole.FOLLOWING)
 
     def _change_places(self) -> None:
         number, own = self.generation.number, self.stamp
@@ -400,30 +414,39 @@ class Holder:
         if not self.runs or not self.has_base or self.is_replaced:
             return
         is_its_turn = any(pair.yielded_at == own for pair in pairs)
-        if self._has_won and self.role is Role.FOLLOWING and self._hears_of_a_runner and not is_its_turn:
+        if (
+            self._has_won
+            and self.role is HolderRole.FOLLOWING
+            and self._hears_of_a_runner
+            and not is_its_turn
+        ):
             return  # The vote has crossed a repair. To use it before the other yields would drop its packets.
-        if self._has_won and self.role in (Role.RUNNING, Role.FOLLOWING):
-            self._start_running(Role.UNPAIRED, Stamp(number, self._round + 1, 0))
+        if self._has_won and self.role in (HolderRole.RUNNING, HolderRole.FOLLOWING):
+            self._start_running(HolderRole.UNPAIRED, Stamp(number, self._round + 1, 0))
         elif self._takes_over_without_a_vote:
             # If both do, the standby's round is the later one, since the owner can pass its packets on.
             last = self._newest.round if self._newest.generation == number else 0
-            self._start_running(Role.UNPAIRED, Stamp(number, (last + 1 | 1) + 2 * (not self.is_owner), 0))
-        elif self.role is Role.UNPAIRED:
+            self._start_running(
+                HolderRole.UNPAIRED, Stamp(number, (last + 1 | 1) + 2 * (not self.is_owner), 0)
+            )
+        elif self.role is HolderRole.UNPAIRED:
             is_back = any(pair.caught_up_in == own.round for pair in self._partners())
             if is_back and not self.generation.superseded:
                 self._round = own.round + 1
-                self._start_running(Role.RUNNING, Stamp(number, self._round, 0))
-        elif self.role is Role.RUNNING and (any(p.has_won for p in pairs) or self.switchover.yields(pairs)):
+                self._start_running(HolderRole.RUNNING, Stamp(number, self._round, 0))
+        elif self.role is HolderRole.RUNNING and (
+            any(p.has_won for p in pairs) or self.switchover.yields(pairs)
+        ):
             self._yielded_at = own
-            self._become(Role.FOLLOWING)
-        elif self.role is Role.FOLLOWING and is_its_turn:
-            self._start_running(Role.RUNNING, own._replace(serial=own.serial + 1))
+            self._become(HolderRole.FOLLOWING)
+        elif self.role is HolderRole.FOLLOWING and is_its_turn:
+            self._start_running(HolderRole.RUNNING, own._replace(serial=own.serial + 1))
 
     def _review_switchover(self) -> None:
         self.switchover.review(
             is_running=self.is_running,
             is_paired=self.follows_a_runner and self.are_both_covered,
-            may_run_again=not (self.role is Role.BEHIND and self.generation.superseded),
+            may_run_again=not (self.role is HolderRole.BEHIND and self.generation.superseded),
         )
 
     @property
@@ -435,11 +458,11 @@ class Holder:
 
     @property
     def _takes_over_without_a_vote(self) -> bool:
-        if self._needs_votes or self.end_in_use or self.role is Role.UNPAIRED:
+        if self._needs_votes or self.end_in_use or self.role is HolderRole.UNPAIRED:
             return False
-        return self.role is Role.RUNNING or any(run.held for run in self.runs)
+        return self.role is HolderRole.RUNNING or any(run.held for run in self.runs)
 
-    def _start_running(self, role: Role, stamp: Stamp) -> None:
+    def _start_running(self, role: HolderRole, stamp: Stamp) -> None:
         self._become(role)
         if self.gate:
             self._gates.carry_over(self.gate, self.stamp, stamp)
@@ -459,8 +482,8 @@ class Holder:
         if not all(run.closed or (has_lots and not run.has_input) for run in self.runs):
             return
         self._closed_at = self._closed_at or max(copy.stamp for copy in self.copies)
-        if self.role is Role.UNPAIRED or self._partner_closed_at or is_cut_off or self.is_replaced:
-            self._become(Role.OVER)
+        if self.role is HolderRole.UNPAIRED or self._partner_closed_at or is_cut_off or self.is_replaced:
+            self._become(HolderRole.OVER)
 
     @property
     def _may_await_its_own_gate(self) -> bool:
@@ -473,7 +496,7 @@ class Holder:
 
         With no such holder, nobody will tell it that their writes are safe, so they are dropped.
         """
-        if self.role is not Role.OVER or not ((gate := self.gate) and gate.lots) or self._has_an_heir:
+        if self.role is not HolderRole.OVER or not ((gate := self.gate) and gate.lots) or self._has_an_heir:
             return
         last = {(copy.id, self._written) for copy in self.copies}
         if heir := next((each for each in holders if each.is_running and last <= each.began_on), None):
@@ -504,7 +527,7 @@ class Holder:
         ends = dict.fromkeys(filter(None, (self.end_in_use, self._end_to_the_arbiter)))
         for end in ends:
             end.write(updates)
-        if self.role is Role.RUNNING:
+        if self.role is HolderRole.RUNNING:
             self._unreceipted.append(updates)
         self._transfers.feed_later_holders(updates, self.generation.number)
         if self.gate and not self.is_lone:
@@ -524,7 +547,7 @@ class Holder:
         if self.gate and self.is_lone:
             self._gates.let_out(self.gate, self._written)
 
-    def _note_unreceipted(self, updates: Sequence[Update]) -> None:
+    def _note_unreceipted(self, updates: Sequence[CellsUpdate]) -> None:
         for copy, update in zip(self.copies, updates, strict=True):
             if update.cells:
                 copy.unreceipted_at = update.stamp
@@ -532,9 +555,9 @@ class Holder:
     def send_receipt(self) -> None:
         own, end = self.stamp, self.end_in_use
         is_due = own.generation == self.generation.number and own > self._receipted
-        if is_due and end and self.role in (Role.FOLLOWING, Role.BEHIND):
+        if is_due and end and self.role in (HolderRole.FOLLOWING, HolderRole.BEHIND):
             self._receipted = own
-            end.send(Receipt(0, own.generation, end.goes_back, own))
+            end.send(CellsReceipt(0, own.generation, end.goes_back, own))
 
     def take_receipt(self, stamp: Stamp) -> None:
         self.receipt = max(self.receipt, stamp)
@@ -554,14 +577,14 @@ class Holder:
         generation, is_running = self.generation, self.is_running
         last = self._written if is_running else self._receipted
         return (
-            (is_running or (self.role is Role.FOLLOWING and self.is_the_only_user))
+            (is_running or (self.role is HolderRole.FOLLOWING and self.is_the_only_user))
             and not self.switchover.is_quiescing
             and not (generation.superseded and self._may_soon_close)
             and not generation.loading
             and self._awaits_only_usual_receipts
             and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
             and (is_running or not any(run.held or run.gated_packets for run in self.runs))
-            and last.term == (generation.number, self._round + (self.role is Role.UNPAIRED))
+            and last.term == (generation.number, self._round + (self.role is HolderRole.UNPAIRED))
             and all(copy.stamp == last for copy in self.copies)
         )
 
@@ -590,7 +613,7 @@ class Holder:
         """Give up the packets at its gate and describe itself, or return None if it is not steady."""
         end = self.end_in_use
         if (
-            self.role is Role.UNPAIRED
+            self.role is HolderRole.UNPAIRED
         ):  # A fast path has one follower, and the other holder may be catching up.
             end = None if end else self._end_to_the_arbiter
         if not ((end or (self.is_lone and self.gate)) and self._is_steady):

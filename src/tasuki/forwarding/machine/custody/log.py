@@ -14,7 +14,7 @@ from typing import Any, Protocol
 
 import msgspec
 
-from tasuki.forwarding.messages import Update
+from tasuki.forwarding.messages import CellsUpdate
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import Standing, Vote
 
@@ -42,7 +42,7 @@ def _ended(standing: Standing, *, may_lack_writes: bool) -> Standing:
     return replace(standing, is_running=False, is_over=True, may_lack_writes=may_lack_writes)
 
 
-Record = tuple[Update, ...] | Membership
+Record = tuple[CellsUpdate, ...] | Membership
 """Updates in one record are one packet's, or one export's, and outlast a crash together or not at all."""
 
 
@@ -56,7 +56,7 @@ Checkpoint = tuple[SavedCopy, ...]
 """All of a node's copies at one moment. It stands for every record before that moment."""
 
 
-class Log(Protocol):
+class WriteAheadLog(Protocol):
     @property
     def ring(self) -> Any:
         """What a fast path appends its updates to, if anything."""

@@ -18,20 +18,20 @@ from collections import defaultdict
 
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.machine.custody.holder import Holder
-from tasuki.forwarding.machine.custody.relays import Relay
+from tasuki.forwarding.machine.custody.relays import StreamRelay
 from tasuki.forwarding.machine.custody.voter import Voter
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic
 
 
 class Offload:
     """With no `fast_path`, nothing is offloaded."""
 
-    def __init__(self, traffic: Traffic, fast_path: FastPath | None) -> None:
+    def __init__(self, traffic: NodeTraffic, fast_path: FastPath | None) -> None:
         self._holders: dict[Holder | Voter, None] = {}
         self._traffic, self._fast_path = traffic, fast_path
         self._candidates: dict[Holder | Voter, None] = {}
         self._unpublished: dict[Holder, None] = {}
-        self._relays: defaultdict[int, set[tuple[Relay, bool]]] = defaultdict(set)  # By generation.
+        self._relays: defaultdict[int, set[tuple[StreamRelay, bool]]] = defaultdict(set)  # By generation.
 
     def note_steady_step(self, holder: Holder | Voter) -> None:
         if self._fast_path:
@@ -76,7 +76,7 @@ class Offload:
         unpublished, self._unpublished = self._unpublished, {}
         return unpublished
 
-    def offload_relay(self, relay: Relay, *, goes_back: bool) -> None:
+    def offload_relay(self, relay: StreamRelay, *, goes_back: bool) -> None:
         generation = relay.generation
         if not self._fast_path or relay.is_loading:
             return

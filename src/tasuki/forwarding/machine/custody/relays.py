@@ -11,10 +11,10 @@ A switch that seals a generation for an outage breaks its streams in the same wa
 
 from msgspec.structs import replace
 
-from tasuki.forwarding.fast_path import Way
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.fast_path import StreamEdge
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
-from tasuki.forwarding.messages import Broken, Status, StreamMessage, Watch
+from tasuki.forwarding.messages import Broken, Status, StreamMessage, WatchCover
 
 Address = tuple[str, int, bool]
 """The neighbour that a message comes from, its tag, and whether it goes back."""
@@ -23,7 +23,7 @@ Address = tuple[str, int, bool]
 class Station:
     """One entry of a stream."""
 
-    def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
+    def __init__(self, vertex: Vertex, traffic: NodeTraffic) -> None:
         self.vertex = vertex
         self.generation = vertex.generation
         self.is_muted = False
@@ -43,9 +43,9 @@ class Station:
         """Whether messages for one of its neighbours wait until the neighbour is back from its outage."""
         return any(neighbour in self.generation.loading for neighbour, _ in self._ways.values())
 
-    def way(self, *, goes_back: bool) -> Way:
+    def way(self, *, goes_back: bool) -> StreamEdge:
         neighbour, tag = self._ways[goes_back]
-        return Way(self._traffic.links.numbers[neighbour], tag)
+        return StreamEdge(self._traffic.links.numbers[neighbour], tag)
 
     def send(self, message: StreamMessage) -> None:
         neighbour, tag = self._ways[message.goes_back]
@@ -54,7 +54,7 @@ class Station:
 
     def watch(self) -> None:
         for goes_back in self._ways:
-            self.send(Watch(0, self.generation.number, goes_back))
+            self.send(WatchCover(0, self.generation.number, goes_back))
 
     def mute(self) -> None:
         """Break the stream. The station then acts as one that this node has lost."""
@@ -63,8 +63,8 @@ class Station:
         self.is_muted = True
 
 
-class Relay(Station):
-    def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
+class StreamRelay(Station):
+    def __init__(self, vertex: Vertex, traffic: NodeTraffic) -> None:
         super().__init__(vertex, traffic)
         self._told: set[bool] = set()
         self._is_covered = {False: False, True: False}  # By whether that holder's messages go back.

@@ -15,11 +15,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from tasuki.forwarding.entries import Export, Import, Purpose
-from tasuki.forwarding.machine.custody.copies import Copy, apply_together
+from tasuki.forwarding.machine.custody.copies import NodeCopy, apply_together
 from tasuki.forwarding.machine.custody.relays import Station
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
-from tasuki.forwarding.messages import Broken, Offer, Pair, Status, Update, Writes
+from tasuki.forwarding.messages import Broken, CellsUpdate, CellWrites, Pair, StampOffer, Status
 from tasuki.forwarding.terms import UNUSED, Stamp
 
 
@@ -35,7 +35,7 @@ class End(Station):
     """`peer` is the far end's last status, and `offered` the stamps that it is known to have."""
 
     def __init__(
-        self, vertex: Vertex, action: Export | Import, traffic: Traffic, copies: Mapping[str, Copy]
+        self, vertex: Vertex, action: Export | Import, traffic: NodeTraffic, copies: Mapping[str, NodeCopy]
     ) -> None:
         super().__init__(vertex, traffic)
         self.purpose, self.goes_back = action.purpose, isinstance(action, Import)
@@ -94,16 +94,16 @@ class End(Station):
             self._answered, self.is_subscribed = status.fetches, True
             self.write([each.whole() for each in self.copies.values() if each.stamp > self.offered[each.id]])
 
-    def take_writes(self, writes: Writes) -> bool:
+    def take_writes(self, writes: CellWrites) -> bool:
         """Say whether the copies now have all of these writes."""
         self.offered.update(
             (each.register, each.stamp) for each in writes.updates if each.register in self.copies
         )
         return apply_together(self.copies, writes.updates)
 
-    def write(self, updates: Sequence[Update]) -> None:
+    def write(self, updates: Sequence[CellsUpdate]) -> None:
         if updates:
-            self.send(Writes(0, self.generation.number, self.goes_back, tuple(updates)))
+            self.send(CellWrites(0, self.generation.number, self.goes_back, tuple(updates)))
 
     def fetch(self) -> None:
         self._fetches += 1
@@ -117,7 +117,7 @@ class End(Station):
         number, offers = self.generation.number, {}
         for copy in self.copies.values():
             standings = {each: standing for each, standing in copy.standings.items() if each <= number}
-            offers[copy.id] = Offer(copy.stamp, standings, copy.recovered_in)
+            offers[copy.id] = StampOffer(copy.stamp, standings, copy.recovered_in)
         status = Status(
             0,
             number,
@@ -158,8 +158,8 @@ class Transfers:
         ends = self._ends.get(register, ())
         return [end for end in ends if end.is_subscribed and end.generation.number > generation]
 
-    def feed_later_holders(self, updates: Iterable[Update], generation: int) -> None:
-        by_end: defaultdict[End, list[Update]] = defaultdict(list)
+    def feed_later_holders(self, updates: Iterable[CellsUpdate], generation: int) -> None:
+        by_end: defaultdict[End, list[CellsUpdate]] = defaultdict(list)
         for update in updates:
             for end in self.subscribed_to(update.register, generation):
                 by_end[end].append(update)

@@ -11,18 +11,18 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
-from tasuki.forwarding.machine.custody.copies import Copy, apply_together, have_one_user, log_of
-from tasuki.forwarding.machine.custody.relays import Relay
-from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.custody.copies import NodeCopy, apply_together, have_one_user, log_of
+from tasuki.forwarding.machine.custody.relays import StreamRelay
+from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
-from tasuki.forwarding.messages import Broken, Grant, Pair, Receipt, Status, StreamMessage, Writes
+from tasuki.forwarding.messages import Broken, CellsReceipt, CellWrites, Grant, Pair, Status, StreamMessage
 from tasuki.forwarding.terms import Stamp, Standing, Vote
 
 
-class Voter(Relay):
+class Voter(StreamRelay):
     """`take` expects the deployment to be reclaimed, and all packets that have run to have been published."""
 
-    def __init__(self, vertex: Vertex, traffic: Traffic, copies: Sequence[Copy]) -> None:
+    def __init__(self, vertex: Vertex, traffic: NodeTraffic, copies: Sequence[NodeCopy]) -> None:
         super().__init__(vertex, traffic)
         self.number, self.copies = vertex.tag, copies
         self.vote = Vote()
@@ -45,7 +45,7 @@ class Voter(Relay):
 
     def follows(self, message: StreamMessage) -> bool:
         """Say whether a message has writes of the round that its vote has begun."""
-        if not (isinstance(message, Writes) and self.vote.winner):
+        if not (isinstance(message, CellWrites) and self.vote.winner):
             return False
         return all(each.stamp.term == self._term for each in message.updates)
 
@@ -63,7 +63,7 @@ class Voter(Relay):
             message = replace(message, is_past_the_arbiter=True)
         elif isinstance(message, Status) and message.pair:
             self._answer(message, message.pair)
-        elif isinstance(message, Writes) and self.follows(message):
+        elif isinstance(message, CellWrites) and self.follows(message):
             self._keep(message)
             if self._has_lost[onward]:
                 return
@@ -77,10 +77,10 @@ class Voter(Relay):
         if pair.round <= self.vote.round and (pair.asks or status.sender == self.vote.winner):
             self.send(Grant(0, status.generation, back, self.vote))
 
-    def _keep(self, writes: Writes) -> None:
+    def _keep(self, writes: CellWrites) -> None:
         has_them = apply_together({copy.id: copy for copy in self.copies}, writes.updates)
         if has_them and self.stamp.term == self._term:
-            self.send(Receipt(0, writes.generation, not writes.goes_back, self.stamp))
+            self.send(CellsReceipt(0, writes.generation, not writes.goes_back, self.stamp))
 
     # The fast path: see `offload.py`
 

@@ -3,11 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Container, Mapping
 
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
-from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, PacketBatch
+from tasuki.forwarding.machine.traffic.links import LinkStates
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.node import LATE
-from tasuki.forwarding.packets import Event, Loop
+from tasuki.forwarding.packets import Loop, PacketEvent
 
 # About what it takes to move a packet.
 _PACKET_S = 5e-8
@@ -19,7 +19,7 @@ class Books:
     The loop keeps its own counts beyond the process. The `count_` methods are for all others, and keep them.
     """
 
-    def __init__(self, node: str, loop: Loop, links: Links, vertices: Mapping[int, Vertex]) -> None:
+    def __init__(self, node: str, loop: Loop, links: LinkStates, vertices: Mapping[int, Vertex]) -> None:
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         # Set whenever packets move. `uncounted` is cleared when counts are read, and `unstamped` at each
         # tick.
@@ -35,27 +35,29 @@ class Books:
         """
         ran = []
         for tag, event, count in self._loop.take_counts():
-            if event == Event.RAN:
+            if event == PacketEvent.RAN:
                 ran.append(self._vertices[tag])
-            elif event in (Event.ENTERED, Event.REPLICATED):
-                self._book_in(self._vertices[tag], Event(event).name.lower(), count)
-                self._vertices[tag].generation.recent_work_s += count * _PACKET_S * (event == Event.ENTERED)
-            elif event == Event.RUN_US:
+            elif event in (PacketEvent.ENTERED, PacketEvent.REPLICATED):
+                self._book_in(self._vertices[tag], PacketEvent(event).name.lower(), count)
+                self._vertices[tag].generation.recent_work_s += (
+                    count * _PACKET_S * (event == PacketEvent.ENTERED)
+                )
+            elif event == PacketEvent.RUN_US:
                 self.run_s += count / 1e6
                 self._vertices[tag].generation.run_s += count / 1e6
                 self._vertices[tag].generation.recent_work_s += count / 1e6
-            elif event - Event.DEPARTED in deliveries:
+            elif event - PacketEvent.DEPARTED in deliveries:
                 self._book_out(tag, "delivered", count)
                 if (delivery := self._vertices.get(tag)) and delivery.is_passed:
                     self.count_late(delivery, count)
-            elif event >= Event.DEPARTED:
-                if neighbour := self._links.neighbours.get(event - Event.DEPARTED):
+            elif event >= PacketEvent.DEPARTED:
+                if neighbour := self._links.neighbours.get(event - PacketEvent.DEPARTED):
                     self._count_departures(self._vertices[tag], neighbour, count)
-            elif event >= Event.ARRIVED:
-                if neighbour := self._links.neighbours.get(event - Event.ARRIVED):
+            elif event >= PacketEvent.ARRIVED:
+                if neighbour := self._links.neighbours.get(event - PacketEvent.ARRIVED):
                     self._count_arrivals(self._vertices[tag], neighbour, count)
             else:
-                self._book_out(tag, Event(event).name.lower(), count)
+                self._book_out(tag, PacketEvent(event).name.lower(), count)
         return ran
 
     def count_in(self, vertex: Vertex, name: str, packets: int) -> None:
@@ -94,7 +96,7 @@ class Books:
         self.counts[deployment][reason] += packets
         return deployment
 
-    def count_unsent(self, neighbour: str, batch: Batch, reason: str) -> None:
+    def count_unsent(self, neighbour: str, batch: PacketBatch, reason: str) -> None:
         """Counts as dropped some packets that had left the loop for a link."""
         for tag, count in Counter(batch.tags()).items():
             self.cross(tag, neighbour, -count)

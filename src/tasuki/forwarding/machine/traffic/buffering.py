@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, has_room
 
@@ -26,9 +26,9 @@ class NoRoute(NamedTuple):
 
 
 @dataclass(slots=True)
-class _Lot:
+class _BufferedLot:
     number: int
-    batch: Batch
+    batch: PacketBatch
     since_s: float
     is_late: bool
     charged_bytes: int
@@ -37,7 +37,7 @@ class _Lot:
 class Taken(NamedTuple):
     """Some packets that leave a buffer. They are late if later ones may have passed them meanwhile."""
 
-    batch: Batch
+    batch: PacketBatch
     age_s: float
     is_late: bool
 
@@ -47,7 +47,7 @@ class PacketBuffer:
 
     def __init__(self) -> None:
         self.news = False
-        self._lots: dict[NoRoute, deque[_Lot]] = {}
+        self._lots: dict[NoRoute, deque[_BufferedLot]] = {}
         self._newest_lot = 0
         self._sweeps: dict[str, int] = {}  # By deployment, the number of the last.
         self._found: dict[str, int] = {}  # By deployment, the newest lot at its last sweep.
@@ -71,7 +71,7 @@ class PacketBuffer:
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
         return [NoRoute(vertex, group) for group in groups]
 
-    def put(self, end: NoRoute, batch: Batch) -> bool:
+    def put(self, end: NoRoute, batch: PacketBatch) -> bool:
         """Says whether there was room."""
         deployment = end.vertex.generation.routes.deployment
         fits = has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES)
@@ -83,7 +83,7 @@ class PacketBuffer:
         self._newest_lot += 1
         since_s = self._clock_s - end.vertex.waited_s
         is_late = end.vertex.is_passed or end.vertex.duty is Duty.PASS  # It ran before those that pass on.
-        self._open(end).append(_Lot(self._newest_lot, batch, since_s, is_late, charged_bytes))
+        self._open(end).append(_BufferedLot(self._newest_lot, batch, since_s, is_late, charged_bytes))
         return True
 
     @contextlib.contextmanager
@@ -95,7 +95,7 @@ class PacketBuffer:
         finally:
             self._takes_all = False
 
-    def put_first(self, end: NoRoute, batch: Batch) -> bool:
+    def put_first(self, end: NoRoute, batch: PacketBatch) -> bool:
         """Like `put`, for packets that are older than all that wait there."""
         if not self.put(end, batch):
             return False
@@ -129,7 +129,7 @@ class PacketBuffer:
             turn_bytes += lot.batch.frame_bytes
         return taken
 
-    def take(self, end: NoRoute) -> Batch:
+    def take(self, end: NoRoute) -> PacketBatch:
         """Some of the packets that have waited longest."""
         lot = self._lots[end].popleft()
         deployment = end.vertex.generation.routes.deployment
@@ -139,7 +139,7 @@ class PacketBuffer:
             self._close(end)
         return lot.batch
 
-    def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
+    def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, PacketBatch]]:
         """Drops the stale packets that the last sweep found, once for each number. A negative one drops all.
 
         An order may have been long on its way, and says nothing of the packets that came meanwhile.
@@ -159,7 +159,7 @@ class PacketBuffer:
 
     def take_stale(
         self, deployment: str, age_s: float = STALE_AFTER_S, newest_lot: float = math.inf
-    ) -> Iterator[tuple[NoRoute, Batch]]:
+    ) -> Iterator[tuple[NoRoute, PacketBatch]]:
         """Drops the packets of a deployment that have been here for `age_s`, up to the `newest_lot`."""
         for end, lots in list(self._lots.items()):
             is_swept = end.vertex.generation.routes.deployment == deployment
@@ -173,14 +173,14 @@ class PacketBuffer:
         self._found.pop(deployment, None)
         self._bytes, self.packets = +self._bytes, +self.packets
 
-    def _open(self, end: NoRoute) -> deque[_Lot]:
+    def _open(self, end: NoRoute) -> deque[_BufferedLot]:
         if end not in self._lots:
             self._lots[end] = deque()
             end.vertex.generation.buffered.add((end.vertex.index, end.group))
             self.news = True
         return self._lots[end]
 
-    def _close(self, end: NoRoute) -> deque[_Lot]:
+    def _close(self, end: NoRoute) -> deque[_BufferedLot]:
         end.vertex.generation.buffered.remove((end.vertex.index, end.group))
         self.news = True
         return self._lots.pop(end)

@@ -5,24 +5,24 @@ from collections.abc import Callable, Iterable
 
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Ingress, Run
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.outboxes import Outboxes
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.groups import Groups, by_place
 from tasuki.forwarding.machine.traffic.holds import Holds
-from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.links import LinkStates
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.machine.traffic.notices import Delivery, ForHosts, Grown, MayGrow, Rewritten, TooBig
-from tasuki.forwarding.machine.traffic.ports import Ports
+from tasuki.forwarding.machine.traffic.ports import RackPorts
 from tasuki.forwarding.machine.traffic.rules import (
     BACKLOG_OUTLET,
     HOST_OUTLETS,
     OWN_OUTLETS,
     Rules,
 )
-from tasuki.forwarding.machine.traffic.samples import Samples
+from tasuki.forwarding.machine.traffic.samples import TrafficSamples
 from tasuki.forwarding.machine.vertex import Duty, Gate, Vertex
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
@@ -39,14 +39,14 @@ from tasuki.forwarding.packets import (
 _REASONS = {NO_ROUTE_OUTLET: "no_route", BACKLOG_OUTLET: "port_backlog", DEFERRED_OUTLET: "deferred"}
 
 
-class Traffic:
+class NodeTraffic:
     """`vertices` has all the node's entries by their tags."""
 
     def __init__(
         self, node: str, loop: Loop, outboxes: Outboxes, spare_bytes: Callable[[str], float]
     ) -> None:
         self.node, self.loop = node, loop
-        self.generations: dict[int, Generation] = {}
+        self.generations: dict[int, NodeGeneration] = {}
         self.vertices: dict[int, Vertex] = {}
         self.for_hosts: list[ForHosts] = []
         # The entries that have just got packets which they may not run yet. A standby then asks to.
@@ -54,16 +54,16 @@ class Traffic:
         self.slow_path_packets: Counter[str] = Counter()
         self.busy_gates: dict[Gate, None] = {}
         self.buffer = buffer = PacketBuffer()
-        self.links = links = Links(outboxes, self.generations)
+        self.links = links = LinkStates(outboxes, self.generations)
         self.books = books = Books(node, loop, links, self.vertices)
         self.marks = Marks(loop)
         self.rules = rules = Rules(loop, links, buffer, self.marks)
         self.holds = Holds(loop, books, rules, buffer, self.sort_output)
-        self.ports = Ports(loop, links, books, rules, buffer, sort_output=self.sort_output)
+        self.ports = RackPorts(loop, links, books, rules, buffer, sort_output=self.sort_output)
         self.groups = Groups(
             loop, links, books, rules, buffer, sort_output=self.sort_output, on_outgrown=self.for_hosts.append
         )
-        self.samples = Samples(loop, self.vertices)
+        self.samples = TrafficSamples(loop, self.vertices)
         self.send, self.open = links.send, rules.open
         self._spare_bytes = spare_bytes
 
@@ -103,7 +103,7 @@ class Traffic:
     def sort_output(self) -> None:
         """Moves what the loop has put out to outboxes, holds, buffers and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
-            batch = Batch(records, origins)
+            batch = PacketBatch(records, origins)
             self.slow_path_packets[_reason(outlet)] += batch.packets
             if outlet < OWN_OUTLETS:
                 self.links.send_packets(self.links.neighbours[outlet], batch)
@@ -128,7 +128,7 @@ class Traffic:
             elif outlet >= GATE_OUTLETS:
                 self._reach_gate(batch)
 
-    def _keep(self, vertex: Vertex, batch: Batch) -> None:
+    def _keep(self, vertex: Vertex, batch: PacketBatch) -> None:
         """Sees to packets that an entry has not passed on."""
         if vertex.holding:
             if vertex.duty is Duty.HOLD and not vertex.held:
@@ -144,14 +144,14 @@ class Traffic:
                 TooBig(vertex.port, batch.records, vertex.generation.routes.tenant_mtu_bytes)
             )
 
-    def _delivery(self, outlet: int, batch: Batch) -> Delivery | PacketsIn:
+    def _delivery(self, outlet: int, batch: PacketBatch) -> Delivery | PacketsIn:
         routes = self.vertices[outlet - HOST_OUTLETS].generation.routes
         if (port := self.rules.deliveries[outlet]).is_cpu:
             origin = Origin(routes.generation, routes.version)
             return PacketsIn(routes.deployment, batch.records, batch.packets, origin)
         return Delivery(port, batch.records, routes.deployment, batch.packets)
 
-    def _note_large_frames(self, outlet: int, batch: Batch) -> None:
+    def _note_large_frames(self, outlet: int, batch: PacketBatch) -> None:
         for piece in batch.pieces(self.loop):
             if (vertex := self.vertices.get(piece.place[0])) is None:
                 continue
@@ -167,13 +167,13 @@ class Traffic:
 
     # Gates
 
-    def _reach_gate(self, batch: Batch) -> None:
+    def _reach_gate(self, batch: PacketBatch) -> None:
         for piece in self.keep_at_gate(batch):
             if gate := self.vertices[piece.place[0]].gate:
                 gate.unstamped.append(piece)
                 self.busy_gates[gate] = None
 
-    def keep_at_gate(self, batch: Batch) -> list[Batch]:
+    def keep_at_gate(self, batch: PacketBatch) -> list[PacketBatch]:
         """Returns a batch's pieces, which count as waiting at their entries until they are let go."""
         pieces = [
             each for each in batch.pieces(self.loop, LARGEST_PIECE_BYTES) if each.place[0] in self.vertices
@@ -182,18 +182,20 @@ class Traffic:
             self._count_at_gate(piece, 1)
         return pieces
 
-    def take_from_gate(self, pieces: list[Batch]) -> Batch:
+    def take_from_gate(self, pieces: list[PacketBatch]) -> PacketBatch:
         """Joins pieces that have waited at a gate, for a datapath that is to keep them."""
         for piece in pieces:
             self._count_at_gate(piece, -1)
-        return Batch(b"".join(each.records for each in pieces), b"".join(each.origins for each in pieces))
+        return PacketBatch(
+            b"".join(each.records for each in pieces), b"".join(each.origins for each in pieces)
+        )
 
-    def _count_at_gate(self, piece: Batch, sign: int) -> None:
+    def _count_at_gate(self, piece: PacketBatch, sign: int) -> None:
         vertex = self.vertices[piece.place[0]]
         vertex.gated_packets += sign * piece.packets
         self.holds.note(vertex, sign * len(piece.records))
 
-    def leave_gate(self, pieces: Iterable[Batch], *, is_safe: bool) -> None:
+    def leave_gate(self, pieces: Iterable[PacketBatch], *, is_safe: bool) -> None:
         """Sends on packets that have waited for a receipt, or else drops them.
 
         Those of a removed generation are not counted here, for the reason that `forget` gives.
@@ -209,7 +211,7 @@ class Traffic:
                 small_enough = [kept] if vertex.next_hop(group) else kept.pieces(self.loop)
                 self.groups.send(NoRoute(vertex, group), small_enough)
 
-    def _without_excess(self, vertex: Vertex, group: int, piece: Batch) -> Batch:
+    def _without_excess(self, vertex: Vertex, group: int, piece: PacketBatch) -> PacketBatch:
         """Does what the datapath would have done, had the packets gone straight to their link."""
         if (hop := vertex.next_hop(group)) is None:
             return piece
@@ -218,7 +220,7 @@ class Traffic:
         )
         if room_bytes >= len(piece.records):
             return piece
-        kept = Batch(*self.loop.shed_excess(*piece, room_bytes))
+        kept = PacketBatch(*self.loop.shed_excess(*piece, room_bytes))
         if kept.packets < piece.packets:
             self.books.count_out(vertex.tag, "over_demand", piece.packets - kept.packets)
         return kept

@@ -6,15 +6,15 @@ from itertools import chain, groupby
 from operator import attrgetter
 
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
-from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.links import LinkStates
 from tasuki.forwarding.machine.traffic.notices import Outgrown
 from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Waited
-from tasuki.forwarding.packets import Exit, Loop
+from tasuki.forwarding.packets import GroupExit, Loop
 
 
 class Groups:
@@ -23,7 +23,7 @@ class Groups:
     def __init__(
         self,
         loop: Loop,
-        links: Links,
+        links: LinkStates,
         books: Books,
         rules: Rules,
         buffer: PacketBuffer,
@@ -34,7 +34,7 @@ class Groups:
         self._loop, self._links, self._books, self._rules, self._buffer = loop, links, books, rules, buffer
         self._sort_output, self._on_outgrown = sort_output, on_outgrown
 
-    def send(self, place: NoRoute, pieces: list[Batch]) -> None:
+    def send(self, place: NoRoute, pieces: list[PacketBatch]) -> None:
         """Sends packets on, unless the group has no hop or no lease, or has buffered earlier ones.
 
         Relocated packets that are stale await no rack, or drains in turn could keep them ahead of sweeps.
@@ -94,7 +94,7 @@ class Groups:
             if hop.node not in self._links.endpoints:
                 self._links.send(hop.node, Waited(relocating.generation.number, hop.entry, age_s))
 
-    def _take_one_turn(self, end: NoRoute, sender: Vertex) -> Iterator[list[Batch]]:
+    def _take_one_turn(self, end: NoRoute, sender: Vertex) -> Iterator[list[PacketBatch]]:
         """Yields buffered packets for an entry to send at once. Relocated packets go behind their age."""
         taken = self._buffer.take_one_turn(end)
         has_register_ahead = end.group in (*end.vertex.ordered_groups, UNRUN, TO_STANDBY)  # Marks decide.
@@ -107,7 +107,7 @@ class Groups:
             self.announce_age(sender, age_s)
             yield [each.batch for each in of_one_age]
 
-    def _send_on(self, place: NoRoute, pieces: list[Batch]) -> None:
+    def _send_on(self, place: NoRoute, pieces: list[PacketBatch]) -> None:
         """The group must have a live hop."""
         tag, exit_ = place.vertex.tag, self._rules.exit(*place)
         neighbour = self._links.neighbours[exit_.outlet]
@@ -119,17 +119,19 @@ class Groups:
                 self._books.cross(tag, neighbour, fitting.packets)
                 self._links.send_packets(neighbour, fitting)
 
-    def _fitting(self, batch: Batch, place: NoRoute, exit_: Exit) -> Batch:
+    def _fitting(self, batch: PacketBatch, place: NoRoute, exit_: GroupExit) -> PacketBatch:
         """Readdresses the packets that fit an exit, and notifies the senders of the packets that do not."""
-        fitting = Batch(*self._loop.readdress(*batch, place.vertex.tag, place.group, exit_))
+        fitting = PacketBatch(*self._loop.readdress(*batch, place.vertex.tag, place.group, exit_))
         if fitting.packets < batch.packets:
             self._on_outgrown(Outgrown(place.vertex.generation.routes, batch.records, exit_.most_bytes))
         return fitting
 
 
-def by_place(pieces: Iterable[Batch], vertices: Mapping[int, Vertex]) -> dict[NoRoute, list[Batch]]:
+def by_place(
+    pieces: Iterable[PacketBatch], vertices: Mapping[int, Vertex]
+) -> dict[NoRoute, list[PacketBatch]]:
     """Sorts pieces by the entry and the group that they took. Pieces of removed entries are left out."""
-    found: defaultdict[NoRoute, list[Batch]] = defaultdict(list)
+    found: defaultdict[NoRoute, list[PacketBatch]] = defaultdict(list)
     for piece in pieces:
         tag, group = piece.place
         if vertex := vertices.get(tag):

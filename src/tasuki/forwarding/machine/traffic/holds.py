@@ -5,7 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.rules import Rules
@@ -42,7 +42,7 @@ class Holds:
         self._loop, self._books, self._rules, self._buffer = loop, books, rules, buffer
         self._sort_output = sort_output
 
-    def put(self, vertex: Vertex, batch: Batch) -> None:
+    def put(self, vertex: Vertex, batch: PacketBatch) -> None:
         size_bytes, deployment = len(batch.records), vertex.generation.routes.deployment
         if has_room(size_bytes, deployment, self.size_bytes, MOST_HELD_BYTES):
             self.note(vertex, size_bytes)
@@ -113,7 +113,7 @@ class Holds:
         for batch in later:
             self.put(vertex, batch)
 
-    def defer(self, batch: Batch, vertices: Mapping[int, Vertex]) -> None:
+    def defer(self, batch: PacketBatch, vertices: Mapping[int, Vertex]) -> None:
         """Holds packets that the loop had no time to run. They are older than any that their entry holds."""
         deferring: dict[Vertex, None] = {}
         for piece in reversed(batch.pieces(self._loop, LARGEST_PIECE_BYTES)):
@@ -148,7 +148,7 @@ class Holds:
         records, origins = (b"".join(each[part] for each in vertex.held) for part in (0, 1))
         vertex.is_unsorted = False
         vertex.held.clear()
-        vertex.held += Batch(*self._loop.sort_by_marks(records, origins)).pieces(
+        vertex.held += PacketBatch(*self._loop.sort_by_marks(records, origins)).pieces(
             self._loop, LARGEST_PIECE_BYTES
         )
 

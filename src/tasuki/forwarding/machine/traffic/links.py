@@ -3,9 +3,9 @@
 import math
 from collections.abc import Container, Mapping
 
-from tasuki.forwarding.machine.generation import Generation
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
-from tasuki.forwarding.machine.outboxes import NO_GENERATION, Outboxes, Sender
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, PacketBatch
+from tasuki.forwarding.machine.outboxes import NO_GENERATION, Outboxes, SendingGeneration
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import AheadOfPackets, Commit, LastDelivery, Message, StreamMessage
 from tasuki.forwarding.packets import RELEASED
@@ -13,13 +13,13 @@ from tasuki.forwarding.packets import RELEASED
 _BYTES_PER_MEGABIT = 1e6 / 8
 
 
-class Links:
+class LinkStates:
     """`most_bytes` has each one's largest packet, less the tag.
 
     The `suspects` are silent, and have not been fenced yet.
     """
 
-    def __init__(self, outboxes: Outboxes, generations: Mapping[int, Generation]) -> None:
+    def __init__(self, outboxes: Outboxes, generations: Mapping[int, NodeGeneration]) -> None:
         self.numbers: dict[str, int] = {}
         self.neighbours: dict[int, str] = {}
         self.endpoints: Container[str] = ()
@@ -38,7 +38,7 @@ class Links:
     def bytes_per_s(self, neighbour: str) -> float:
         return (self._mbps.get(neighbour) or math.inf) * _BYTES_PER_MEGABIT
 
-    def add_sender(self, generation: Generation, first_tag: int) -> None:
+    def add_sender(self, generation: NodeGeneration, first_tag: int) -> None:
         """Has the outboxes queue a generation's packets for its deployment, with what its routes reserve."""
         reserved = {
             self.numbers[neighbour]: (demand_mbps * _BYTES_PER_MEGABIT, backup_mbps * _BYTES_PER_MEGABIT)
@@ -46,7 +46,9 @@ class Links:
             if self._mbps.get(neighbour)
         }
         tags = range(first_tag, first_tag + len(generation.vertices))
-        self.outboxes.add_sender(Sender(generation.number, generation.routes.deployment, tags, reserved))
+        self.outboxes.add_sender(
+            SendingGeneration(generation.number, generation.routes.deployment, tags, reserved)
+        )
 
     def has_packets_of(self, vertex: Vertex) -> bool:
         return self.outboxes.has_packets_of(vertex.tag)
@@ -66,5 +68,5 @@ class Links:
                 link, held.routes.deployment if held else NO_DEPLOYMENT, number, message
             )
 
-    def send_packets(self, neighbour: str, batch: Batch) -> None:
+    def send_packets(self, neighbour: str, batch: PacketBatch) -> None:
         self.outboxes.put_packets(self.numbers[neighbour], batch)

@@ -14,12 +14,12 @@ from dataclasses import replace
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, PacketBatch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
-from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.links import LinkStates
 from tasuki.forwarding.machine.traffic.rules import Rules
-from tasuki.forwarding.machine.traffic.strays import Allowance, Strays
+from tasuki.forwarding.machine.traffic.strays import StrayAllowance, Strays
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.marks import NO_MARK
 from tasuki.forwarding.node import NodeRoutes
@@ -27,11 +27,11 @@ from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_record
 from tasuki.forwarding.room import TURN_BYTES
 
 
-class Ports:
+class RackPorts:
     def __init__(
         self,
         loop: Loop,
-        links: Links,
+        links: LinkStates,
         books: Books,
         rules: Rules,
         buffer: PacketBuffer,
@@ -89,7 +89,7 @@ class Ports:
         """Whether this is an `Ingress` whose buffered packets are left to a later one."""
         return isinstance(vertex.entry.action, Ingress) and self._of_port(vertex)[-1:] not in ([], [vertex])
 
-    def put_in_backlog(self, entrance: Vertex, pieces: list[Batch]) -> None:
+    def put_in_backlog(self, entrance: Vertex, pieces: list[PacketBatch]) -> None:
         for piece in pieces:
             if self._buffer.put(NoRoute(entrance, UNRUN), piece):
                 continue
@@ -98,9 +98,9 @@ class Ports:
             else:
                 self._shed(entrance, piece)
 
-    def _shed(self, entrance: Vertex, piece: Batch) -> None:
+    def _shed(self, entrance: Vertex, piece: PacketBatch) -> None:
         """Drops packets that have only just come. No count has shown them, so they need not have entered."""
-        within_demand = Batch(*self._loop.shed_excess(*piece, 0)).packets
+        within_demand = PacketBatch(*self._loop.shed_excess(*piece, 0)).packets
         if excess := piece.packets - within_demand:
             self._books.count_out(entrance.tag, "over_demand", excess)
         if within_demand:
@@ -152,7 +152,7 @@ class Ports:
             self._books.count_in(entrance, "entered", len(tagged))
             marks = (entrance.lanes.next_mark(0) if entrance.lanes else NO_MARK for _ in tagged)
             origins = b"".join(origin(0, entrance.tag, 0, mark) for mark in marks)
-            Batch(b"".join(tagged), origins).put_back(self._loop)
+            PacketBatch(b"".join(tagged), origins).put_back(self._loop)
         else:
             self._loop.enter_frames(vxlan_header(entrance.vni), records)
         self._books.uncounted = True
@@ -232,7 +232,7 @@ class Ports:
     def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
         if not (lots := self.strays.take(vni)):
             return
-        allowance = Allowance(routes, vni)
+        allowance = StrayAllowance(routes, vni)
         for lot in lots:
             if lot.is_barred:
                 self.count_strays(routes.deployment, lot.packets)

@@ -6,7 +6,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding.entries import TO_STANDBY, Arbiter, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
-from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.links import LinkStates
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.marks import NO_GROUP, Ordering, copy_bits
@@ -17,7 +17,7 @@ from tasuki.forwarding.packets import (
     NO_ROUTE_OUTLET,
     RELEASED,
     TAGS,
-    Exit,
+    GroupExit,
     IngressRule,
     Loop,
     Rule,
@@ -38,7 +38,7 @@ class Rules:
     under its deployment. `announced_users` has the deployment that the last config named for each VNI.
     """
 
-    def __init__(self, loop: Loop, links: Links, buffer: PacketBuffer, marks: Marks) -> None:
+    def __init__(self, loop: Loop, links: LinkStates, buffer: PacketBuffer, marks: Marks) -> None:
         self.deliveries: dict[int, Port] = {}
         self.entrances: dict[int | str, Vertex] = {}
         self.announced_users: Mapping[int, str] = {}
@@ -52,10 +52,14 @@ class Rules:
         if isinstance(action, Ingress):
             self._set_entrance(vertex)
         elif vertex.holding or vertex.duty is not Duty.RUN:
-            self._loop.set_rule(vertex.tag, Rule(sources, {0: Exit(OWN_OUTLETS + vertex.tag, vertex.tag)}))
+            self._loop.set_rule(
+                vertex.tag, Rule(sources, {0: GroupExit(OWN_OUTLETS + vertex.tag, vertex.tag)})
+            )
         elif isinstance(action, Deliver):
             self.deliveries[HOST_OUTLETS + vertex.tag] = vertex.port
-            self._loop.set_rule(vertex.tag, Rule(sources, {0: Exit(HOST_OUTLETS + vertex.tag, vertex.tag)}))
+            self._loop.set_rule(
+                vertex.tag, Rule(sources, {0: GroupExit(HOST_OUTLETS + vertex.tag, vertex.tag)})
+            )
         elif isinstance(action, Run):
             self._loop.set_rule(vertex.tag, self._running_rule(vertex, action, sources))
         elif not isinstance(action, Export | Import | Arbiter):
@@ -84,7 +88,7 @@ class Rules:
             return False
         return self.announced_users.get(entrance.vni) not in (None, entrance.generation.routes.deployment)
 
-    def exit(self, vertex: Vertex, group: int) -> Exit:
+    def exit(self, vertex: Vertex, group: int) -> GroupExit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
         exit_, hops = None, vertex.ways(group)
         first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
@@ -92,8 +96,10 @@ class Rules:
             vertex.hops_in_use[group] = chosen
         for hop in reversed(hops[first:]):
             tag = vertex.generation.tag_of(hop)
-            exit_ = Exit(self._links.numbers[hop.node], tag, self._links.most_bytes[hop.node], backup=exit_)
-        return exit_ or Exit(NO_ROUTE_OUTLET, vertex.tag)
+            exit_ = GroupExit(
+                self._links.numbers[hop.node], tag, self._links.most_bytes[hop.node], backup=exit_
+            )
+        return exit_ or GroupExit(NO_ROUTE_OUTLET, vertex.tag)
 
     def _running_rule(self, vertex: Vertex, run: Run, sources: frozenset[int]) -> Rule:
         routes = vertex.generation.routes
@@ -118,27 +124,27 @@ class Rules:
             ways_out=self._ways_out(vertex) if vertex.is_last_segment else None,
         )
 
-    def _ways_out(self, last: Vertex) -> tuple[Exit, ...]:
+    def _ways_out(self, last: Vertex) -> tuple[GroupExit, ...]:
         endpoints = self._links.endpoints
         hops = last.ways_to_switches(endpoints) if any(each in endpoints for each in last.sources) else ()
-        return tuple(Exit(self._links.numbers[hop.node], last.generation.tag_of(hop)) for hop in hops)
+        return tuple(GroupExit(self._links.numbers[hop.node], last.generation.tag_of(hop)) for hop in hops)
 
-    def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
+    def _exits(self, vertex: Vertex) -> dict[int, GroupExit | None]:
         """A group's new packets queue behind any that it has buffered."""
-        exits: dict[int, Exit | None] = {}
+        exits: dict[int, GroupExit | None] = {}
         for group in vertex.entry.groups:
             if group == TO_STANDBY:
                 continue
             if vertex.drops(group):
                 exits[group] = None
             elif NoRoute(vertex, group) in self._buffer or not _leads_on(vertex, group):
-                exits[group] = Exit(NO_ROUTE_OUTLET, vertex.tag)
+                exits[group] = GroupExit(NO_ROUTE_OUTLET, vertex.tag)
             else:
                 exits[group] = self.exit(vertex, group)
         if vertex.gate:
             return {
                 group: exit_
-                and Exit(GATE_OUTLETS + vertex.holder, vertex.tag, exit_.most_bytes, backup=exit_)
+                and GroupExit(GATE_OUTLETS + vertex.holder, vertex.tag, exit_.most_bytes, backup=exit_)
                 for group, exit_ in exits.items()
             }
         return exits
@@ -159,11 +165,13 @@ class Rules:
         if not vertex.has_input:
             self._set_ingress(vertex, {})
         elif vertex.has_backlog:
-            self._set_ingress(vertex, dict.fromkeys(vertex.entry.groups, Exit(BACKLOG_OUTLET, vertex.tag)))
+            self._set_ingress(
+                vertex, dict.fromkeys(vertex.entry.groups, GroupExit(BACKLOG_OUTLET, vertex.tag))
+            )
         else:
             self._set_ingress(vertex, self._exits(vertex))
 
-    def _set_ingress(self, vertex: Vertex, exits: dict[int, Exit | None]) -> None:
+    def _set_ingress(self, vertex: Vertex, exits: dict[int, GroupExit | None]) -> None:
         action, routes = vertex.entry.action, vertex.generation.routes
         if vertex.vni is None:
             self._loop.set_rule(vertex.tag, Rule(frozenset([RELEASED]), exits))

@@ -2,13 +2,13 @@
 
 from collections.abc import Mapping
 
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.packets import Loop, split_records
 from tasuki.forwarding.sampling import Sampler, SegmentRun
 
 
-class Samples:
+class TrafficSamples:
     def __init__(self, loop: Loop, vertices: Mapping[int, Vertex]) -> None:
         self._loop, self._vertices = loop, vertices
         self._samplers: dict[str, Sampler] = {}
@@ -21,7 +21,7 @@ class Samples:
         self._set_sampled(deployment, is_sampled=goes_on)
         return earlier.runs
 
-    def put(self, batch: Batch) -> None:
+    def put(self, batch: PacketBatch) -> None:
         sampling = {deployment for deployment, sampler in self._samplers.items() if not sampler.is_full}
         for tag, (kind, frame) in zip(batch.tags(), split_records(batch.records), strict=True):
             vertex = self._vertices.get(tag)

@@ -45,7 +45,7 @@ _OTHER_VNIS = -1
 
 
 @dataclass(slots=True)
-class Lot:
+class StrayLot:
     """The records of one VNI that came between two retries. A barred lot must never enter."""
 
     since: int
@@ -55,7 +55,7 @@ class Lot:
     is_barred: bool = False
 
 
-class Allowance:
+class StrayAllowance:
     """What is left of the demand that a port had no chance to use. No policer has judged its strays."""
 
     def __init__(self, routes: NodeRoutes, vni: int) -> None:
@@ -84,7 +84,7 @@ class Strays:
         self._kept = kept
         self.ports: Mapping[int, str] | None = None
         self._kept_bytes = 0
-        self.lots: dict[int, deque[Lot]] = {}
+        self.lots: dict[int, deque[StrayLot]] = {}
         # By VNI, the strays given up since the last config. An invitation may yet tell whose they were.
         self.unclaimed: Counter[int] = Counter()
         # By VNI, the strays that found no room and are yet to be counted. None stands for too many VNIs.
@@ -134,7 +134,7 @@ class Strays:
             self._kept.add_strays(vni, 1)
             lots = self.lots.setdefault(vni, deque())
             if not lots or lots[-1].since != self._retries or lots[-1].is_barred:
-                lots.append(Lot(self._retries, bytearray()))
+                lots.append(StrayLot(self._retries, bytearray()))
             lot, size_bytes = lots[-1], len(datagram) + STRAY_OVERHEAD_BYTES
             lot.records += record(mark, datagram)
             lot.packets += 1
@@ -152,7 +152,7 @@ class Strays:
                 packets[vni] += count
         return dict(packets)
 
-    def take(self, vni: int) -> deque[Lot]:
+    def take(self, vni: int) -> deque[StrayLot]:
         lots = self.lots.pop(vni, deque())
         self._kept_bytes -= sum(lot.size_bytes for lot in lots)
         self._kept.add_strays(vni, -sum(lot.packets for lot in lots))

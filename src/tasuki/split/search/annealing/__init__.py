@@ -4,7 +4,7 @@
 is spent. `schedule` says where to start, which after an edit is the split that `edits` has repaired.
 """
 
-from tasuki.split.search.annealing.rounds import Effort, within
+from tasuki.split.search.annealing.rounds import SearchEffort, within
 from tasuki.split.search.annealing.schedule import anneal
 
-__all__ = ["Effort", "anneal", "within"]
+__all__ = ["SearchEffort", "anneal", "within"]

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from tasuki.fabric.cost import without_implied_gaps
-from tasuki.split.search.graph import Graph
+from tasuki.split.search.graph import UnitGraph
 
 MAX_SLOTS = 63
 MAX_STAGES = 64
@@ -26,7 +26,7 @@ class Adjacency:
     shares a value, where wide values with few readers weigh most.
     """
 
-    graph: Graph
+    graph: UnitGraph
     seeds: list[int]
     span: list[int]
     arrays: list[list[int]]
@@ -37,7 +37,7 @@ class Adjacency:
     links: list[list[tuple[int, int]]]
 
 
-def adjacency_of(graph: Graph) -> Adjacency:
+def adjacency_of(graph: UnitGraph) -> Adjacency:
     units = graph.units
     first_users = {array: index for index, unit in reversed(list(enumerate(units))) for array in unit.arrays}
     arrays = [[a.sram_blocks for a in unit.arrays if first_users[a] == i] for i, unit in enumerate(units)]
@@ -59,12 +59,12 @@ def adjacency_of(graph: Graph) -> Adjacency:
     )
 
 
-def _few_gaps(graph: Graph) -> list[list[tuple[int, int]]]:
+def _few_gaps(graph: UnitGraph) -> list[list[tuple[int, int]]]:
     edges = [{(a, gap if graph.units[a].staged else 0) for a, gap in unit.after} for unit in graph.units]
     return _reduced(graph, edges)
 
 
-def _few_predecessors(graph: Graph) -> list[list[int]]:
+def _few_predecessors(graph: UnitGraph) -> list[list[int]]:
     backward = [{(a, 0) for a in earlier if a < index} for index, earlier in enumerate(graph.predecessors)]
     return [
         [a for a, _ in edges] + sorted(a for a in graph.predecessors[index] if a > index)
@@ -72,7 +72,7 @@ def _few_predecessors(graph: Graph) -> list[list[int]]:
     ]
 
 
-def _reduced(graph: Graph, edges: list[set[tuple[int, int]]]) -> list[list[tuple[int, int]]]:
+def _reduced(graph: UnitGraph, edges: list[set[tuple[int, int]]]) -> list[list[tuple[int, int]]]:
     """An edge from a repeatable unit always stays: its copy may be where the rest of a chain is not."""
     waits = {
         index: (sum(1 << a for a, gap in own if gap), sum(1 << a for a, gap in own if not gap))
@@ -84,7 +84,7 @@ def _reduced(graph: Graph, edges: list[set[tuple[int, int]]]) -> list[list[tuple
     ]
 
 
-def _links(graph: Graph) -> list[list[tuple[int, int]]]:
+def _links(graph: UnitGraph) -> list[list[tuple[int, int]]]:
     weights: list[dict[int, int]] = [defaultdict(int) for _ in graph.units]
     for value in graph.problem.values:
         pairs = len(value.writers) * len(value.readers)

@@ -12,16 +12,18 @@ from tasuki.fabric.cost import members
 from tasuki.split.result import Carving, Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS
 from tasuki.split.search.annealing.edits import Mended, mend
-from tasuki.split.search.annealing.prices import Kept, closed
-from tasuki.split.search.annealing.rounds import Effort, Search
-from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, first_of, occupied_segments, units_in
+from tasuki.split.search.annealing.prices import KeptSlot, closed
+from tasuki.split.search.annealing.rounds import AnnealingSearch, SearchEffort
+from tasuki.split.search.graph import ANYWHERE, Assignment, UnitGraph, first_of, occupied_segments, units_in
 from tasuki.split.search.orders import fill_in_order, parts_that_fit
 from tasuki.split.search.problem import Solution, Start
 
 
-def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start: Start | None) -> Solution:
+def carve(
+    graph: UnitGraph, limits: Limits, carving: Carving, effort: SearchEffort, start: Start | None
+) -> Solution:
     """Search for the cheapest cuts inside the segments that are to be carved. With no `start`, all are."""
-    small = Graph(graph.problem, carving.scrap)
+    small = UnitGraph(graph.problem, carving.scrap)
     if start is None:
         origin, kept = fill_in_order(small), None
     else:
@@ -30,7 +32,9 @@ def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start:
         return effort.measured(small.solution(origin))
     enough_bytes = start.carried_bytes if start else 1
     if carving.segments:
-        solution = Search(small, limits, effort, origin).run_until_stale(kept, enough_bytes=enough_bytes)
+        solution = AnnealingSearch(small, limits, effort, origin).run_until_stale(
+            kept, enough_bytes=enough_bytes
+        )
     else:
         solution = effort.measured(graph.solution(origin))
     loaded = set(map(frozenset, start.segments)) if start and not carving.drops_repeats else set()
@@ -43,7 +47,9 @@ def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start:
     return replace(solution, restart=replace(solution.restart, usual_bytes=max(1, usual_bytes)))
 
 
-def _with_fewer_repeats(graph: Graph, solution: Solution, effort: Effort, staying: Set[int]) -> Solution:
+def _with_fewer_repeats(
+    graph: UnitGraph, solution: Solution, effort: SearchEffort, staying: Set[int]
+) -> Solution:
     """Drop repeated runs of tables that save no byte, the largest first, since the walk ignores memory.
 
     A run is kept if its result would otherwise cross one of the segments that are `staying` as they are.
@@ -82,13 +88,13 @@ def _with_fewer_repeats(graph: Graph, solution: Solution, effort: Effort, stayin
     return solution
 
 
-def _in_pieces(small: Graph, whole: Mended, carving: Carving) -> tuple[Assignment, tuple[Kept, ...]]:
+def _in_pieces(small: UnitGraph, whole: Mended, carving: Carving) -> tuple[Assignment, tuple[KeptSlot, ...]]:
     """Cut the segments in source order, and leave an empty slot before each piece, where another can form."""
     old = whole.assignment
     runs = small.runs(old)
     repeated = {unit for unit, reruns in enumerate(old.reruns) if reruns == ANYWHERE}
     occupied = occupied_segments(runs)
-    slot_of, kept = [0] * len(runs), list[Kept]()
+    slot_of, kept = [0] * len(runs), list[KeptSlot]()
     new_slots = []
     for slot, was in enumerate(whole.kept):
         blocks = [b for b in small.blocks if old.segment_of[b[0]] == slot and b[0] not in repeated]
@@ -98,7 +104,9 @@ def _in_pieces(small: Graph, whole: Mended, carving: Carving) -> tuple[Assignmen
             parts = parts_that_fit(small, blocks, set(units_in(slot, runs)).difference(*blocks))
         new_slots.append(0)
         for part in parts:
-            kept += [Kept(), Kept()] if is_carved else [closed(was._replace(units=units_in(slot, runs)))]
+            kept += (
+                [KeptSlot(), KeptSlot()] if is_carved else [closed(was._replace(units=units_in(slot, runs)))]
+            )
             new_slots[-1] |= 1 << len(kept) - 1
             for unit in part:
                 slot_of[unit] = len(kept) - 1

@@ -8,11 +8,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
-from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, Kept
+from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, KeptSlot
 from tasuki.split.search.graph import (
     ANYWHERE,
     Assignment,
-    Graph,
+    UnitGraph,
     first_of,
     occupied_segments,
     union_of,
@@ -31,11 +31,11 @@ class Mended:
     """
 
     assignment: Assignment
-    kept: tuple[Kept, ...]
+    kept: tuple[KeptSlot, ...]
     intact: bool
 
 
-def mend(graph: Graph, start: Start) -> Mended:
+def mend(graph: UnitGraph, start: Start) -> Mended:
     """Keep units running where they ran. Where that no longer packs, run each only once."""
     old_runs, repeated = _where_units_ran(graph, start)
     was = _old_segments(graph, start, old_runs)
@@ -59,7 +59,9 @@ def mend(graph: Graph, start: Start) -> Mended:
     return Mended(assignment, kept, intact=[units_in(slot, runs) for slot in occupied] == old_segments)
 
 
-def changed_slots(graph: Graph, state: Assignment, kept: Sequence[Kept], *, counting_cuts: bool) -> set[int]:
+def changed_slots(
+    graph: UnitGraph, state: Assignment, kept: Sequence[KeptSlot], *, counting_cuts: bool
+) -> set[int]:
     """Find the segments that have other units than before the edit or, if that counts, other cuts."""
     runs = graph.runs(state)
     slots = occupied_segments(runs)
@@ -74,11 +76,15 @@ def changed_slots(graph: Graph, state: Assignment, kept: Sequence[Kept], *, coun
 
 
 def _in_slots(
-    graph: Graph, was: Sequence[Kept], place_of: Sequence[int], old_reruns: Sequence[int], repeated: set[int]
-) -> tuple[Assignment, tuple[Kept, ...]]:
+    graph: UnitGraph,
+    was: Sequence[KeptSlot],
+    place_of: Sequence[int],
+    old_reruns: Sequence[int],
+    repeated: set[int],
+) -> tuple[Assignment, tuple[KeptSlot, ...]]:
     """Make one slot of each place, or as many as it takes to hold its units."""
     slot_of, reruns = [0] * len(graph.units), [0] * len(graph.units)
-    kept: list[Kept] = []
+    kept: list[KeptSlot] = []
     for place in range(2 * len(was) + 1):
         is_old = place % 2 == 1
         blocks = [b for b in graph.blocks if place_of[b[0]] == place and b[0] not in repeated]
@@ -89,13 +95,13 @@ def _in_slots(
         for number, part in enumerate(parts_that_fit(graph, [copies] * bool(copies) + blocks, repeated)):
             for unit in set(part).difference(copies):
                 slot_of[unit] = len(kept)
-            kept.append(was[place // 2] if is_old and not number else Kept(rank=CHANGE_RANK))
+            kept.append(was[place // 2] if is_old and not number else KeptSlot(rank=CHANGE_RANK))
     for unit in sorted(repeated, reverse=True):
         slot_of[unit], reruns[unit] = min(slot_of[reader] for reader in graph.consumers[unit]), ANYWHERE
     return Assignment(tuple(slot_of), tuple(reruns)), tuple(kept)
 
 
-def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
+def _where_units_ran(graph: UnitGraph, start: Start) -> tuple[list[int], set[int]]:
     """Return each unit's old segments (empty for a new unit), and the units that were repeated."""
     index_of = {unit.name: index for index, unit in enumerate(graph.units)}
     runs = [0] * len(graph.units)
@@ -112,7 +118,7 @@ def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
     return runs, repeated
 
 
-def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]:
+def _places(graph: UnitGraph, old_runs: Sequence[int], last_place: int) -> list[int]:
     """Place the units.
 
     An old unit stays unless it must now follow a later one, and a new unit goes as late as it can.
@@ -136,21 +142,21 @@ def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]
     return place_of
 
 
-def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int]) -> list[Kept]:
+def _old_segments(graph: UnitGraph, start: Start, old_runs: Sequence[int]) -> list[KeptSlot]:
     live_cuts = _old_live_cuts(graph, start, old_runs)
     cuts = [NO_CUT, *(values_on(cut, live_cuts) for cut in range(len(start.carried))), NO_CUT]
     segments = []
     for number, names in enumerate(start.segments):
         units = units_in(number, old_runs)
         if start.edited.intersection(names):
-            segments.append(Kept())
+            segments.append(KeptSlot())
         else:
             rank = STATEFUL_CHANGE_RANK if any(graph.units[unit].arrays for unit in units) else CHANGE_RANK
-            segments.append(Kept(units, cuts[number], cuts[number + 1], rank=rank))
+            segments.append(KeptSlot(units, cuts[number], cuts[number + 1], rank=rank))
     return segments
 
 
-def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int]) -> list[int]:
+def _old_live_cuts(graph: UnitGraph, start: Start, old_runs: Sequence[int]) -> list[int]:
     """A value that a new unit reads may have lasted longer than its old readers show: to the output, say.
 
     If it is there from the start and was on no cut, it rode all the way in its header.

@@ -7,7 +7,7 @@ from itertools import accumulate, chain
 
 from tasuki.split.search.annealing import _walk
 from tasuki.split.search.annealing.adjacency import Adjacency
-from tasuki.split.search.annealing.prices import Prices
+from tasuki.split.search.annealing.prices import CostTables
 from tasuki.split.search.annealing.walk import Walked
 from tasuki.split.search.graph import Assignment
 
@@ -18,7 +18,7 @@ class NativeWalk:
         self._classes = adjacency.graph.classes
         self._encoded = lru_cache(maxsize=1)(self._encode_classes)
 
-    def __call__(self, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
+    def __call__(self, prices: CostTables, start: Assignment, moves: int, seed: int) -> Walked:
         state = array("q", start.segment_of + start.reruns).tobytes()
         last, last_worst_bits, best, best_worst_bits, best_rank = _walk.run(
             self._adjacency,
@@ -69,7 +69,7 @@ def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
     )
 
 
-def _encode_prices(prices: Prices) -> tuple[bytes, ...]:
+def _encode_prices(prices: CostTables) -> tuple[bytes, ...]:
     costs = (prices.cut_cost, prices.size_cost, prices.count_cost)
     return (
         *(scale.tobytes() for scale in (*costs, prices.worst_rank, prices.count_rank, prices.allowances)),

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS
-from tasuki.split.search.graph import Graph
+from tasuki.split.search.graph import UnitGraph
 from tasuki.split.search.problem import Start
 
 NO_CUT = (-1,)
@@ -49,7 +49,7 @@ _EXPONENTIAL_QUANTILES = -np.log((np.arange(256) + 0.5) / 256)
 Scale = NDArray[np.int64]
 
 
-class Kept(NamedTuple):
+class KeptSlot(NamedTuple):
     """What a slot held before an edit, and what changing that adds to a split's cost and rank.
 
     A slot with a `cost` is closed: no move aims at it or starts from it. The cost is due if its units
@@ -64,7 +64,7 @@ class Kept(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class Prices:
+class CostTables:
     """Lookup tables of cost by a cut's bits, a segment's units or the number of segments.
 
     Each ends in a plateau.
@@ -79,7 +79,7 @@ class Prices:
     worst_rank: Scale
     count_rank: Scale
     allowances: Scale
-    kept: tuple[Kept, ...]
+    kept: tuple[KeptSlot, ...]
     classes: tuple[int, ...]
 
 
@@ -95,14 +95,14 @@ class Weights(NamedTuple):
     wanted_segments: int = 0
 
 
-def closed(kept: Kept) -> Kept:
+def closed(kept: KeptSlot) -> KeptSlot:
     return kept._replace(cost=_CLOSED_COST * _FIXED_POINT)
 
 
 class CostModel:
     """Gives the prices for one problem. A worst cut above `start`'s usual is creep, and ranks worse."""
 
-    def __init__(self, graph: Graph, limits: Limits, segments: int, start: Start | None = None) -> None:
+    def __init__(self, graph: UnitGraph, limits: Limits, segments: int, start: Start | None = None) -> None:
         problem = graph.problem
         most_bits = sum(value.bits for value in problem.values) + max(0, *problem.overhead_bits)
         self._bits = np.arange(most_bits + 1)
@@ -121,9 +121,9 @@ class CostModel:
         worst_bits: int,
         temperature: float,
         weights: Weights,
-        kept: tuple[Kept, ...],
+        kept: tuple[KeptSlot, ...],
         classes: tuple[int, ...],
-    ) -> Prices:
+    ) -> CostTables:
         """For a walk whose worst cut is now `worst_bits`."""
         softness_bits = _SOFTNESS_BITS + _SOFTNESS_SHARE * worst_bits
         bits = self._bits[: 2 * worst_bits + _PRICED_BITS]
@@ -134,7 +134,7 @@ class CostModel:
         if weights.wanted_segments:
             count_cost += _MISSING_SEGMENT_COST * np.maximum(0, weights.wanted_segments - self._counts)
             size_weight = _SPREADING_WEIGHT
-        return Prices(
+        return CostTables(
             cut_cost=_fixed(cut_cost - cut_cost[0]),
             size_cost=_fixed(size_weight * _SIZE_COST * self._relative_size),
             count_cost=_fixed(count_cost),

@@ -20,17 +20,17 @@ from typing import NamedTuple
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS
 from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS
-from tasuki.split.search.annealing.runs import Found, Run, Runner, Slots
-from tasuki.split.search.graph import Assignment, Graph, occupied_segments
+from tasuki.split.search.annealing.runs import Annealer, AnnealingRun, Found, Slots
+from tasuki.split.search.graph import Assignment, UnitGraph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_deferring
-from tasuki.split.search.problem import Problem, Solution, Start
+from tasuki.split.search.problem import Solution, SplitProblem, Start
 
 # The parameters of runs were found by trial: see journal/decisions/cutting-by-flows.md.
 _HOT, _WARM = 50.0, 7.0
 _FIRST_MOVES_PER_TABLE, _MOST_MOVES_PER_TABLE = 150, 2400
 _GROWTH = 1.6
-_MENDING = Run(moves_per_table=300, heat=_WARM)
-_SHEDDING = Run(moves_per_table=400, heat=15, segment_weight=3)
+_MENDING = AnnealingRun(moves_per_table=300, heat=_WARM)
+_SHEDDING = AnnealingRun(moves_per_table=400, heat=15, segment_weight=3)
 _HOT_SEGMENT_WEIGHTS, _WARM_SEGMENT_WEIGHTS = (0.4, 1.0, 0.2), (1.0, 1.0, 2.0)
 """What runs pay for a segment, round by round."""
 _WEIGHT_IF_TOO_LONG, _WEIGHT_IF_OVER_BUDGET = 16, 1 / 8
@@ -50,7 +50,7 @@ _HOPELESS_TIMES_THE_BUDGET = 1.5
 
 
 @dataclass(frozen=True, slots=True)
-class Effort:
+class SearchEffort:
     """A search that has a split within the limits ends by `deadline_s`.
 
     `measure` gives a solution's real bytes, and `reprice` returns a more accurate problem if the measurements
@@ -61,7 +61,7 @@ class Effort:
     deadline_s: float
     seed: int
     measure: Callable[[Solution], int]
-    reprice: Callable[[], Problem | None]
+    reprice: Callable[[], SplitProblem | None]
     least_segments: int = 1
 
     def measured(self, solution: Solution) -> Solution:
@@ -85,19 +85,24 @@ class _Measured(NamedTuple):
     assignment: Assignment
 
 
-class Search:
+class AnnealingSearch:
     """Holds all the splits that have been measured, and a runner with the latest prices.
 
     After an edit, `kept` says what each slot held. The prices then stay as they are, since it names values.
     """
 
     def __init__(
-        self, graph: Graph, limits: Limits, effort: Effort, origin: Assignment, start: Start | None = None
+        self,
+        graph: UnitGraph,
+        limits: Limits,
+        effort: SearchEffort,
+        origin: Assignment,
+        start: Start | None = None,
     ) -> None:
         self._graph, self._limits, self._effort, self._origin = graph, limits, effort, origin
         self._most_segments = min(limits.max_segments or MAX_SLOTS, MAX_SLOTS)
         self._random = Random(effort.seed)
-        self._runner = Runner(graph, limits, origin, self._random, start)
+        self._runner = Annealer(graph, limits, origin, self._random, start)
         self._measured: dict[tuple[tuple[int, ...], ...], _Measured] = {}
 
     @property
@@ -154,18 +159,20 @@ class Search:
                 wanted_segments = segments + 1
 
         weight = self._segment_weight(_HOT_SEGMENT_WEIGHTS, number)
-        hot = Run(moves_per_table, _HOT, weight, is_fierce=number % 3 != 0, wanted_segments=wanted_segments)
+        hot = AnnealingRun(
+            moves_per_table, _HOT, weight, is_fierce=number % 3 != 0, wanted_segments=wanted_segments
+        )
         newcomer = runner.run(origin, hot, kept)
         if not kept and runner.best.worst_bits > _WIDE_CUT_BITS:
             runner.recut(origin, None, thorough=True)
             runner.recut(self._source_order, None, thorough=True)
 
         weight = self._segment_weight(_WARM_SEGMENT_WEIGHTS, number)
-        warm = Run(moves_per_table / 2, _WARM, weight, wanted_segments=wanted_segments)
+        warm = AnnealingRun(moves_per_table / 2, _WARM, weight, wanted_segments=wanted_segments)
         polished = runner.run(self.best, warm, kept)
         if wanted_segments:
             roomy = min(newcomer, polished, key=attrgetter("worst_bits"))
-            runner.run(roomy.assignment, Run(moves_per_table / 2, _WARM), kept)
+            runner.run(roomy.assignment, AnnealingRun(moves_per_table / 2, _WARM), kept)
         return newcomer
 
     @cached_property
@@ -221,7 +228,7 @@ class Search:
         """Go on under new prices, if a measured split has shown a packet that the old ones overlooked."""
         if problem := self._effort.reprice():
             best = self.best
-            self._runner = Runner(self._graph.repriced(problem), self._limits, self._origin, self._random)
+            self._runner = Annealer(self._graph.repriced(problem), self._limits, self._origin, self._random)
             self._runner.recut(best, None)
             if self._measured:  # The packet may be from an edit's first search, which has failed.
                 self._runner.recut(self._best_measured().assignment, None)

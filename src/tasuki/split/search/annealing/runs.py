@@ -9,9 +9,9 @@ from typing import NamedTuple
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS, adjacency_of
 from tasuki.split.search.annealing.native import NativeWalk
-from tasuki.split.search.annealing.prices import CostModel, Kept, Weights
+from tasuki.split.search.annealing.prices import CostModel, KeptSlot, Weights
 from tasuki.split.search.classes import Watchlist
-from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, occupied_segments
+from tasuki.split.search.graph import ANYWHERE, Assignment, UnitGraph, occupied_segments
 from tasuki.split.search.problem import Start
 from tasuki.split.search.recutting import Recutter
 
@@ -25,10 +25,10 @@ _ORDINARY_CUT_BITS = 100
 _MILD_POWERS, _FIERCE_POWERS = (0.5, 0.0), (1.35, 1.5)
 """How a run's first and last temperature grow with the cuts' width beyond that."""
 
-Slots = tuple[Kept, ...]
+Slots = tuple[KeptSlot, ...]
 
 
-class Run(NamedTuple):
+class AnnealingRun(NamedTuple):
     """How long a run is, how hot it starts, and what it pays for a segment, relative to the usual."""
 
     moves_per_table: float
@@ -46,14 +46,14 @@ class Found(NamedTuple):
     worst_bits: int = 0
 
 
-class Runner:
+class Annealer:
     """Improves splits of one graph, and holds the `best` that it has seen by that graph's prices.
 
     After an edit, `kept` says what each slot held. Without it, slots are numbered anew again and again.
     """
 
     def __init__(
-        self, graph: Graph, limits: Limits, origin: Assignment, random: Random, start: Start | None = None
+        self, graph: UnitGraph, limits: Limits, origin: Assignment, random: Random, start: Start | None = None
     ) -> None:
         self.graph, self._random = graph, random
         self.best = Found(origin)
@@ -63,7 +63,7 @@ class Runner:
         self._recut: dict[tuple[Assignment, frozenset[int]], Assignment] = {}
         self._watchlist = Watchlist(graph.classes)
 
-    def run(self, state: Assignment, run: Run, kept: Slots | None) -> Found:
+    def run(self, state: Assignment, run: AnnealingRun, kept: Slots | None) -> Found:
         """Anneal from `state`, and return the best split of the coldest stretch, recut."""
         moves = int(run.moves_per_table * self._open_tables(state, kept))
         stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
@@ -140,4 +140,4 @@ class Runner:
             tuple([new_slot[slot] for slot in state.segment_of]),
             tuple([new_reruns[reruns] for reruns in state.reruns]),
         )
-        return spaced, (Kept(),) * min(MAX_SLOTS, 2 * len(occupied) + 1)
+        return spaced, (KeptSlot(),) * min(MAX_SLOTS, 2 * len(occupied) + 1)

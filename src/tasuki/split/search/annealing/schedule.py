@@ -8,9 +8,9 @@ from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES
 from tasuki.split.search.annealing.carving import carve
 from tasuki.split.search.annealing.edits import Mended, changed_slots, mend
 from tasuki.split.search.annealing.prices import closed
-from tasuki.split.search.annealing.rounds import Effort, Search, within
+from tasuki.split.search.annealing.rounds import AnnealingSearch, SearchEffort, within
 from tasuki.split.search.annealing.runs import Slots
-from tasuki.split.search.graph import Assignment, Graph, occupied_segments
+from tasuki.split.search.graph import Assignment, UnitGraph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_in_order
 from tasuki.split.search.problem import Solution, Start
 
@@ -24,7 +24,7 @@ _MANY_TIMES_THE_USUAL = 1.15
 _MOST_WIDENINGS = 6
 
 
-def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = None) -> Solution:
+def anneal(graph: UnitGraph, limits: Limits, effort: SearchEffort, start: Start | None = None) -> Solution:
     """Search for a split. With a `start`, prefer a split that leaves its segments unchanged."""
     if graph.model.stages > MAX_STAGES:
         return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
@@ -40,16 +40,20 @@ def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = N
     origin = fill_in_order(graph)
     if max(origin.segment_of) >= MAX_SLOTS:
         return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
-    return Search(graph, limits, effort, origin).run_until_stale(kept=None)
+    return AnnealingSearch(graph, limits, effort, origin).run_until_stale(kept=None)
 
 
-def _for_any_gain(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
+def _for_any_gain(
+    graph: UnitGraph, limits: Limits, effort: SearchEffort, start: Start, mended: Mended
+) -> Solution:
     """Search with every segment open, as if no bytes were usual. A change must still be worth its cost."""
     start = replace(start, usual_bits=0, usual_bytes=0)
-    return Search(graph, limits, effort, mended.assignment, start).run_until_stale(mended.kept)
+    return AnnealingSearch(graph, limits, effort, mended.assignment, start).run_until_stale(mended.kept)
 
 
-def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
+def _with_few_changes(
+    graph: UnitGraph, limits: Limits, effort: SearchEffort, start: Start, mended: Mended
+) -> Solution:
     """Open ever more segments to change, until the worst cut is back to what is usual.
 
     At first only the segments whose units the edit has changed are open. Next come the segments whose cuts
@@ -59,7 +63,7 @@ def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start
         solution = effort.measured(graph.solution(mended.assignment))
         if solution.carried_bytes <= max(start.carried_bytes, start.usual_bytes) and within(limits, solution):
             return solution
-    search = Search(graph, limits, effort, mended.assignment, start)
+    search = AnnealingSearch(graph, limits, effort, mended.assignment, start)
     open_slots = changed_slots(graph, search.best, mended.kept, counting_cuts=False)
     for widenings in range(_MOST_WIDENINGS):
         solution = search.mend(_closed_but(open_slots, mended.kept))
@@ -85,7 +89,7 @@ def _closed_but(open_slots: Collection[int], kept: Slots) -> Slots:
     )
 
 
-def _nearest_to_the_worst_cut(graph: Graph, state: Assignment, open_slots: Collection[int]) -> set[int]:
+def _nearest_to_the_worst_cut(graph: UnitGraph, state: Assignment, open_slots: Collection[int]) -> set[int]:
     """Choose the nearest segment on each side of the worst cut that is not open yet."""
     slots = occupied_segments(graph.runs(state))
     behind = 1 + int(graph.bits_by_class(state).max(axis=1).argmax()) if len(slots) > 1 else 0

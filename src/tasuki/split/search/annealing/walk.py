@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from tasuki.fabric.cost import members
 from tasuki.split.search.annealing.adjacency import Adjacency
-from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Kept, Prices, Scale
+from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, CostTables, KeptSlot, Scale
 from tasuki.split.search.graph import ANYWHERE, Assignment, values_on
 
 _RELUCTANCE = 32
@@ -46,7 +46,7 @@ class _Score(NamedTuple):
     worst_bits: int
 
 
-def walk(adjacency: Adjacency, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
+def walk(adjacency: Adjacency, prices: CostTables, start: Assignment, moves: int, seed: int) -> Walked:
     dice = _Dice(seed)
     state = best = _State(adjacency, prices.kept, start)
     score = best_score = state.score(prices)
@@ -81,7 +81,7 @@ class _Dice:
 
 
 class _State:
-    def __init__(self, adjacency: Adjacency, kept: Sequence[Kept], assignment: Assignment) -> None:
+    def __init__(self, adjacency: Adjacency, kept: Sequence[KeptSlot], assignment: Assignment) -> None:
         self._adjacency = adjacency
         self._graph = adjacency.graph
         self._kept, self._slots = kept, len(kept)
@@ -119,7 +119,7 @@ class _State:
         feeds = any(stayed.intersection(adjacency.successors[unit]) for unit in gained)
         return any(adjacency.span[unit] for unit in gained) or (is_fed and feeds)
 
-    def score(self, prices: Prices) -> _Score:
+    def score(self, prices: CostTables) -> _Score:
         live_cuts = self._graph.live_cuts(self.runs)
         last = max(self.runs).bit_length() - 1
         by_class = self._graph.classes.cut_bits(self.runs, range(last + 1))
@@ -269,7 +269,7 @@ def _packs(adjacency: Adjacency, units: Sequence[int]) -> bool:
         for earlier, gap in adjacency.after[unit]:
             if earlier in chain:
                 chain[earlier] = max(chain[earlier], chain[unit] + gap)
-    room = _Room(adjacency)
+    room = _SegmentRoom(adjacency)
     if max(chain.values()) > model.stages or not all(
         room.take_array(a) for u in units for a in adjacency.arrays[u]
     ):
@@ -285,7 +285,7 @@ def _packs(adjacency: Adjacency, units: Sequence[int]) -> bool:
     return True
 
 
-class _Room:
+class _SegmentRoom:
     def __init__(self, adjacency: Adjacency) -> None:
         model = adjacency.graph.model
         self._tables = [model.tables_per_stage] * model.stages

@@ -19,7 +19,7 @@ from tasuki import p4
 from tasuki.fabric import Fabric
 from tasuki.p4c import compile_p4
 from tasuki.workload.families.chains.packets import draw_tunnelled_flows
-from tasuki.workload.families.family import SHARE_OF_ENTRY_EDITS, Tenant, Version
+from tasuki.workload.families.family import SHARE_OF_ENTRY_EDITS, FamilyTenant, FamilyVersion
 from tasuki.workload.families.learning import learn_entries, resalted
 
 _LIBRARY = ("frame.p4", "tunnels.p4", "translation.p4", "policy.p4", "egress.p4")
@@ -46,7 +46,7 @@ _SHOWS_EVERY_EDIT = "Outbound.release.addresses"
 
 
 @dataclass(frozen=True, slots=True)
-class Instance:
+class FunctionUse:
     """One use of a function, with the settings that `frame.p4` explains."""
 
     function: str
@@ -56,24 +56,24 @@ class Instance:
 
 
 @dataclass(frozen=True, slots=True)
-class Hop:
+class FunctionRun:
     """Functions that run one after another: `then` for all packets, or for those that meet a `condition`."""
 
-    then: tuple[Instance, ...]
+    then: tuple[FunctionUse, ...]
     condition: str | None = None
-    otherwise: tuple[Instance, ...] = ()
+    otherwise: tuple[FunctionUse, ...] = ()
 
 
-def versions(tenant: Tenant, _: Fabric, random: Random) -> Iterator[Version]:
+def versions(tenant: FamilyTenant, _: Fabric, random: Random) -> Iterator[FamilyVersion]:
     flows = draw_tunnelled_flows(tenant.service, random)
     packets, salts = [flow.packet for flow in flows], dict[str, int]()
-    author = _Author(random)
+    author = _ChainAuthor(random)
     ingress, egress = author.ingress(tenant.tables), author.egress()
     program, files = _compiled(tenant.name, _source(ingress, egress))
     while True:
         salts[_SHOWS_EVERY_EDIT] = random.getrandbits(32)
         entries = learn_entries(program, flows, seed=tenant.seed, salts=salts, hit_rate=_HIT_RATE)
-        yield Version(program, entries, packets, files=files)
+        yield FamilyVersion(program, entries, packets, files=files)
         if random.random() < SHARE_OF_ENTRY_EDITS:
             salts = resalted(salts, program, random)
         else:
@@ -81,14 +81,14 @@ def versions(tenant: Tenant, _: Fabric, random: Random) -> Iterator[Version]:
             program, files = _compiled(tenant.name, _source(ingress, egress))
 
 
-class _Author:
+class _ChainAuthor:
     """One tenant's programmer, who tests validity always, never, or in most functions."""
 
     def __init__(self, random: Random) -> None:
         self._random, self._count = random, 0
         self._care = random.choice((0.0, 0.6, 1.0))
 
-    def ingress(self, tables: int) -> list[Hop]:
+    def ingress(self, tables: int) -> list[FunctionRun]:
         """The hops of a chain that compiles to about this many tables, egress included."""
         hops = [self._fixed("Admit", "EndTunnel")]
         last = self._fixed("ChooseTunnel", "Forward")
@@ -98,11 +98,11 @@ class _Author:
             left -= _declared_tables(hops[-1:])
         return [*hops, last]
 
-    def egress(self) -> Hop:
+    def egress(self) -> FunctionRun:
         optional = [name for name in ("Remark", "GuardPorts") if self._random.random() < 0.7]
         return self._fixed("Readdress", *optional, "Encapsulate", "Release")
 
-    def edit(self, hops: Sequence[Hop]) -> list[Hop]:
+    def edit(self, hops: Sequence[FunctionRun]) -> list[FunctionRun]:
         """Adds a function, takes one out, or resizes one. The first hop and the last stay."""
         random, edited = self._random, list(hops)
         change = random.choice(("add", "add", "remove", "resize", "resize"))
@@ -120,26 +120,28 @@ class _Author:
             del edited[position]
         return edited
 
-    def _hop(self, *, is_short: bool) -> Hop:
+    def _hop(self, *, is_short: bool) -> FunctionRun:
         random = self._random
         if is_short or random.random() < 0.4:
-            return Hop(self._drawn(1))
+            return FunctionRun(self._drawn(1))
         then, otherwise = self._drawn(random.randint(1, 3)), self._drawn(random.randint(0, 2))
-        return Hop(then, random.choice(_CONDITIONS), otherwise)
+        return FunctionRun(then, random.choice(_CONDITIONS), otherwise)
 
-    def _drawn(self, count: int) -> tuple[Instance, ...]:
+    def _drawn(self, count: int) -> tuple[FunctionUse, ...]:
         instances = []
         for function in self._random.choices(list(_WEIGHTS), list(_WEIGHTS.values()), k=count):
             self._count += 1
             instances.append(self._instance(function, f"_{self._count}"))
         return tuple(instances)
 
-    def _fixed(self, *functions: str) -> Hop:
-        return Hop(tuple(self._instance(function, "") for function in functions))
+    def _fixed(self, *functions: str) -> FunctionRun:
+        return FunctionRun(tuple(self._instance(function, "") for function in functions))
 
-    def _instance(self, function: str, suffix: str) -> Instance:
+    def _instance(self, function: str, suffix: str) -> FunctionUse:
         name = re.sub("(?<=.)([A-Z])", r"_\1", function).lower() + suffix
-        return Instance(function, name, self._random.choice(_CAPACITIES), self._random.random() < self._care)
+        return FunctionUse(
+            function, name, self._random.choice(_CAPACITIES), self._random.random() < self._care
+        )
 
 
 @cache
@@ -148,7 +150,7 @@ def _library() -> str:
     return "\n".join((folder / name).read_text() for name in _LIBRARY)
 
 
-def _declared_tables(hops: Sequence[Hop]) -> int:
+def _declared_tables(hops: Sequence[FunctionRun]) -> int:
     count = 0
     for hop in hops:
         for instance in hop.then + hop.otherwise:
@@ -157,14 +159,14 @@ def _declared_tables(hops: Sequence[Hop]) -> int:
     return count
 
 
-def _source(ingress: Sequence[Hop], egress: Hop) -> str:
+def _source(ingress: Sequence[FunctionRun], egress: FunctionRun) -> str:
     """A whole program in one file."""
     switch = "V1Switch(Parse(), Verify(), Inbound(), Outbound(), Checksums(), Deparse()) main;\n"
     return "\n".join([_library(), _control("Inbound", ingress), _control("Outbound", [egress]), switch])
 
 
-def _control(name: str, hops: Sequence[Hop]) -> str:
-    def calls(instances: Sequence[Instance], depth: int) -> list[str]:
+def _control(name: str, hops: Sequence[FunctionRun]) -> str:
+    def calls(instances: Sequence[FunctionUse], depth: int) -> list[str]:
         return [f"{'    ' * depth}{instance.name}.apply(hdr, meta, std);" for instance in instances]
 
     lines = [f"control {name}(PACKET) {{"]

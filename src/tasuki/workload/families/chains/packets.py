@@ -3,7 +3,7 @@
 from random import Random
 
 from tasuki.fabric import Service
-from tasuki.workload.programs import Flow, draw_flows, headers
+from tasuki.workload.programs import ExpectedFlow, draw_flows, headers
 from tasuki.workload.programs.headers import LAYOUTS, pack
 from tasuki.workload.vectors import Packet
 
@@ -15,7 +15,7 @@ _MPLS = {"label": 20, "tc": 3, "bottom": 1, "ttl": 8}
 _VXLAN = {"flags": 8, "reserved": 24, "vni": 24, "spare": 8}
 
 
-def draw_tunnelled_flows(service: Service, random: Random) -> list[Flow]:
+def draw_tunnelled_flows(service: Service, random: Random) -> list[ExpectedFlow]:
     flows = []
     for number, flow in enumerate(draw_flows(service, random, _FLOWS // len(service.demand))):
         port, frame = flow.packet
@@ -26,11 +26,11 @@ def draw_tunnelled_flows(service: Service, random: Random) -> list[Flow]:
         elif not is_tagged and chance < 0.45:
             label = pack(_MPLS, label=random.choice((100, 200)), bottom=1, ttl=64)
             frame = frame[:_ADDRESSES_BYTES] + _TYPE_MPLS.to_bytes(2) + label + frame[_ETHERNET_BYTES:]
-        flows.append(Flow(Packet(port, frame), flow.to_port))
+        flows.append(ExpectedFlow(Packet(port, frame), flow.to_port))
     return flows
 
 
-def _in_vxlan(flow: Flow, source_port: int, random: Random) -> bytes:
+def _in_vxlan(flow: ExpectedFlow, source_port: int, random: Random) -> bytes:
     """Between the same two sites, so that it goes the same way whether or not the chain unwraps it."""
     port, frame = flow.packet
     body = pack(_VXLAN, flags=8, vni=random.choice((5001, 5002, 5003))) + frame
