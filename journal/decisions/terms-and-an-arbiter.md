@@ -77,4 +77,4 @@ At a commit, the old members become the register's **keepers**. They hold on to 
 
 The leader **writes off** a member only if it has lost its copy, was killed and stays down, or has been [given up](../../docs/reference/promises.md#registers-and-counters) by the operator.
 With two members left, nothing is lost. With fewer, the next owner may have to start from the newest copy that is left: a holder's, the arbiter's or the store's.
-That is a **recovery**, and is counted in `register_losses` even if no write was lost (`rollout/routing/custody.py`).
+That is a **recovery**, and is counted in `register_losses` even if no write was lost (`rollout/registers/keeping.py`).

@@ -15,7 +15,7 @@ which every stateful packet waited for. The gate also copied each packet five ti
 | Leave the holder in C, and tell C of each change. | Not built. Every rule that changes a role would have had a second half. |
 | **Offload after a steady step, and reclaim one deployment before any decision** (93ec95cd). | Chosen. C never learns that there are roles, terms or votes. |
 
-`custody/offload.py` has the invariant. A reclaimed holder is just as it would be had Python taken the same steps, so the simulator needed no change.
+`registers/offload.py` has the invariant. A reclaimed holder is just as it would be had Python taken the same steps, so the simulator needed no change.
 `Holder.review` raises if its holder is offloaded, since a crash is safe and a stale stamp is not.
 
 C parses no message. It builds the MessagePack that it expects and compares, and whatever differs goes to Python. So there is one format on the wire, and snapshots,

@@ -7,7 +7,7 @@ The question was whether each test is as strict as the one that it replaced. Whe
 
 | test | what had changed | now |
 |---|---|---|
-| `rollout/test_custody.py`, an owner is paused while its standby is reprogrammed | Rides were turned off. | **The old form fails with rides.** Four packets from round the pause are lost and counted, and the writes of two are undone. Nobody had seen those, so the promise holds, but the old test allowed no undone write at all. It stays for detours. A new one holds rides to: no shown write undone, no more writes undone than lost packets had made, and no loss beyond a second. |
+| `rollout/test_keepers.py`, an owner is paused while its standby is reprogrammed | Rides were turned off. | **The old form fails with rides.** Four packets from round the pause are lost and counted, and the writes of two are undone. Nobody had seen those, so the promise holds, but the old test allowed no undone write at all. It stays for detours. A new one holds rides to: no shown write undone, no more writes undone than lost packets had made, and no loss beyond a second. |
 | `rollout/test_healing.py` | An expected failure had rides turned off. | It has the default policy again, and fails as before. |
 | `rollout/test_recalls.py` | An edit was no longer tried with a detour. | All four cases pass. |
 | `rollout/test_min_copies.py` | Only a policy that is off by default was tried. | The default is tried too, and keeps two copies. |

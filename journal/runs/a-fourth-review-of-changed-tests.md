@@ -33,7 +33,7 @@ It ran the old forms of the four most doubtful files against the new code. New f
 | | |
 |---|---|
 | `simulator/promises.py`, `copies.py`, `control.py` | Stricter. A killed rack excuses wrong counts only if its counts died with it, and a gap no longer excuses them by itself. |
-| `simulator/refits.py`, `rollout/test_custody.py`, 091ab797 | As strict, and stricter. A refitted node gets the counts and the disk that the judge takes it to have. A restore must keep a dead switch's stored counts, where it had to report their loss. |
+| `simulator/refits.py`, `rollout/test_keepers.py`, 091ab797 | As strict, and stricter. A refitted node gets the counts and the disk that the judge takes it to have. A restore must keep a dead switch's stored counts, where it had to report their loss. |
 | `tests/model` | Only additions. A loss of power counts as a loss, and has a planted fault. |
 | `p4runtime/{entries_model,held_versions}.py`, `verdicts/ledger.py` | They expect other rows, and tolerate none that they did not. `held_versions.py` has lost its one allowance, and now checks `discarded_rows`. **But the author of the code changed these models, so they are no longer independent of it.** Their new rules were read, and not derived afresh from the manual. |
 | `p4runtime/test_{counters,listeners}.py`, `live/test_counts_of_crashes.py`, `rollout/test_{late_counts,two_copies}.py` | Stricter. The old tests of a crash now run with no restart, and new ones require exact counts after a restart. |

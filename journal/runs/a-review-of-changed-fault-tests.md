@@ -15,7 +15,7 @@ A test may be weaker where one of these changed the promise:
 | test or checker, in `tests/` | the change | verdict | what was done |
 |---|---|---|---|
 | `rollout/test_stops.py`, a rack dies unheard after a restore | 100 lost packets had to be counted. Then only `count_gaps` had to rise. | **weaker, with no cause** | Restored. It failed with 0 of 100, so the count from the rack's switches is back. |
-| `rollout/test_custody.py`, relays pause in a hand-over | Exact counts became shown counts, and the pause waited for the catch-up. | **weaker, with no cause** | Both restored. It passes with either timing. |
+| `rollout/test_keepers.py`, relays pause in a hand-over | Exact counts became shown counts, and the pause waited for the catch-up. | **weaker, with no cause** | Both restored. It passes with either timing. |
 | `simulator/promises.py`, `_check_registers` | Counts need not run from 1 to *n*, even where nothing failed. | **weaker, with no cause** | Restored for runs with no failure. |
 | `forwarding/test_machine.py`, overlapping hand-overs | No stream of a hand-over was left in it. | **weaker, with no cause** | It runs with and without a standby. |
 | `forwarding/test_machine.py`, a deletion | One node had to stop probing, and not all. | **weaker, with no cause** | All must, once their routes are removed. |
@@ -24,7 +24,7 @@ A test may be weaker where one of these changed the promise:
 | `forwarding/test_standbys.py`, the rest | A standby that was away waits. Gated packets are dropped. A test of the field `ahead` is gone. | weaker: stale, shown | |
 | `rollout/test_failures.py` | Pauses never take two of a register's three members. 8 of the 12 old cases fail. | weaker: stale | The old victims have a test: no write lost, each loss counted, and flows back 1 s after they wake. |
 | `rollout/test_domains.py` | The owner's only way out is no victim. | weaker: stale | That crash has a test: no write is lost. |
-| `rollout/test_custody.py`, the rest | An assertion on entries went, and an xfail. | as strict | The former xfail checks the history too. |
+| `rollout/test_keepers.py`, the rest | An assertion on entries went, and an xfail. | as strict | The former xfail checks the history too. |
 | `rollout/test_edits.py` | A killed host reports no loss of writes. | stricter | |
 | `emulator/node/test_waking.py`, the datapath's standstill | Deleted with their mechanism. | as strict: `test_standbys.py` and the simulator check the outcome | |
 | `emulator/node/test_{traffic,orders,hostile}.py`, `forwarding/test_rebinding.py`, `place/`, `support/` | Ported to terms. | as strict | |

@@ -57,7 +57,7 @@ So `rides_out_with_registers` stays on. Holders' rides are rare, and have had fe
 | `test_submitting.py` | A stale record now meets only a dry merge, since no real one can be given it. |
 | `test_shown_counts.py` | It waits 1 s more before its fault. Without that the age is 22 s and not 20, which errs on the safe side. |
 | `test_drain_plan.py`, `test_lone_holders.py` | They had turned rides off, so three fault tests no longer met the default. Those now run both ways. |
-| `test_custody.py` | Its pause of an owner turns rides off, and fails with them: two writes that no packet had shown are undone. G7 allows that, and the test with rides asks only for G7. |
+| `test_keepers.py` | Its pause of an owner turns rides off, and fails with them: two writes that no packet had shown are undone. G7 allows that, and the test with rides asks only for G7. |
 | `p4/test_types.py` | An expected failure became a proof that the two JSON files are equal. The argument in `limits.md` holds, and its third case has no test. |
 
 The argument about packet-outs shows that their number cannot be known, and not that their loss must be silent. That is now a known issue.

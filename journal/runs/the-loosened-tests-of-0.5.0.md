@@ -19,7 +19,7 @@ Two records of the promise check were made at f5da5699, on three cores of a very
 | `simulator/lasting.py` | b2e88cd3 | As strict | By reading. It still forbids every loss of a packet with a path, and `overtaken` is a count like the others. |
 | `forwarding/test_order.py` | 50b40b15 | **Open** | Four tests of order at a port fail in their old form. Those that now expect `overtaken` were left: their old scenes need ranks, which are gone. |
 | `simulator/registers.py`, an overloaded link | affaf286, 5d8a1f0d | **Restored** | The excuse is deleted, and seeds 0 to 500 pass. Why 354 passes was not traced, and may be only its changed history. |
-| `rollout/test_custody.py`, paused relays | 84addca9, aa9c67a4 | **Restored** | All eight cases have exact counts. So have the four with traffic under six other seeds. |
+| `rollout/test_keepers.py`, paused relays | 84addca9, aa9c67a4 | **Restored** | All eight cases have exact counts. So have the four with traffic under six other seeds. |
 | `rollout/test_failures.py`, a killed standby and arbiter | fc4cc9df, c55304af | **Restored** | No packet is lost in the 24 cases. |
 | `rollout/test_stops.py`, a packet inside at a restore | 84addca9 | **Open** | It is lost as `switch_failure`, although no switch has failed. |
 | `rollout/test_silent_machines.py`, a returning host | debd9e2c | **Open** | The old form passes, but by luck: two of six other seeds lose a packet. The strict test tries up to 24. |
@@ -28,7 +28,7 @@ Two records of the promise check were made at f5da5699, on three cores of a very
 | `verdicts/entries.py`, revisions | 42433c0a | The old one was wrong. Tightened | A revision is promised only to rise. But a read could lie behind the last write's revision and pass, which it now cannot. Run on a made-up record only. |
 | `verdicts/`, old versions behind a cut | 791386b8, 7a6aafcc | The old one was wrong | A given-up machine must hold no version back, and nothing can tell it of one. The 5 s after the cut are the check's own figure, and were left. B passes even without the excuse. |
 | `verdicts/entries.py`, a controller's wait | 791386b8 | **Restored** | The excuse is deleted. In B no write waited over 4.0 s. It will break where a cut-off rack still reaches a copy, as `docs/entries.md` describes. |
-| `simulator/{paths,test_registers}.py`, `rollout/test_custody.py`, writes that nobody saw | 9c5bb868, c36063b5, d26ca54f | The old ones were wrong | By reading. An isolated owner's unreceipted write cannot reach the standby that must go on, and nobody has seen it. The old `test_registers.py` also excused lost writes that were shown. `test_custody.py` has exact counts again. |
+| `simulator/{paths,test_registers}.py`, `rollout/test_keepers.py`, writes that nobody saw | 9c5bb868, c36063b5, d26ca54f | The old ones were wrong | By reading. An isolated owner's unreceipted write cannot reach the standby that must go on, and nobody has seen it. The old `test_registers.py` also excused lost writes that were shown. `test_keepers.py` has exact counts again. |
 | `simulator/{verdicts,world}.py` | f62e859c, 5ef373f5, ccfc2644, 7a0311c1, 12ebbb0e, ae289c7c | The old judge was wrong | By reading. Five changes mend which branch is the lost one, or which death or report belongs to it. The first excuses writes whose two copies both died. A loss still needs two lost switches and a report of its own. |
 | `control/domain/test_memory.py` | 8ab53886 | As strict for a leak | The old warm-up passed twice of two. It was not restored, since it measures bounded caches as they fill. The limit and the windows are unchanged. |
 | `rollout/test_route_entries.py` | 13c69ace | As strict | By reading. The bug was an acknowledged edit that never went live. Each limit from 8 to 12 must now refuse at once, or go live. That 8 and 9 cannot work is not shown. |

@@ -8,12 +8,12 @@ from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants import saving
 from tasuki.forwarding import Page, Snapshot
 from tasuki.rollout import CellsRead, ReadCellsJob, State, reconciler
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import stored_cells
 from tasuki.rollout.wishes import intent
 from tasuki.store import Usage
 from tests.control.test_store_room import MIB, term
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import holders
+from tests.rollout.test_keepers import holders
 from tests.rollout.test_partitions import progress
 
 __all__ = ["term"]
@@ -82,6 +82,6 @@ async def test_a_drain_ends_although_the_store_will_not_take_the_new_owners_cell
     monkeypatch.setattr(saving, "read_cells", AsyncMock(return_value={"a:r0": read}))
     change, saved = AsyncMock(side_effect=cluster.change), dict(cluster.stored.saved_cells)
     checkpoints = saving.Checkpoints(None, lambda: cluster.situation, change, CellRoom(term))
-    await checkpoints._store_cells(current, custody.to_store(cluster.situation, current), 1)
+    await checkpoints._store_cells(current, stored_cells.to_store(cluster.situation, current), 1)
     cluster.until(lambda: progress(cluster).state == "ready", within_s=10)
     assert dict(cluster.stored.saved_cells) == saved

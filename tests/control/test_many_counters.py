@@ -17,7 +17,7 @@ from tasuki.emulator.device import reads
 from tasuki.rollout import Totals
 from tasuki.rollout.counts.counters import CopyId, set_counters
 from tasuki.wire.p4runtime.externs import CountersQuery
-from tests.rollout.test_custody import counting_cluster
+from tests.rollout.test_keepers import counting_cluster
 
 
 async def listed(cells_by_array):

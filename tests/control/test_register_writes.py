@@ -10,7 +10,7 @@ from tasuki.control.callers import OpenCalls
 from tasuki.control.inspection.register_orders import RegisterRequest
 from tasuki.control.inspection.registers import RegisterWrite, write_register
 from tasuki.errors import EndedTokenError, OvertakenError
-from tests.rollout.test_custody import counting_cluster
+from tests.rollout.test_keepers import counting_cluster
 
 
 @pytest.fixture

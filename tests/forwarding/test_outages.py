@@ -7,11 +7,11 @@ import pytest
 from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purpose, Run
 from tasuki.forwarding.machine import barriers, leaving
 from tasuki.forwarding.machine.core import NodeMachine
-from tasuki.forwarding.machine.custody import Custody, switchover
-from tasuki.forwarding.machine.custody.relays import Station
 from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
 from tasuki.forwarding.machine.outages import Outages as OutagesOfANode
 from tasuki.forwarding.machine.rebinding import Rebinding
+from tasuki.forwarding.machine.registers import NodeRegisters, switchover
+from tasuki.forwarding.machine.registers.relays import Station
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.messages import Rebind, Unbind
@@ -316,7 +316,7 @@ def refuses_after_it_was_vacated(patch):
 
 
 def lets_barriers_pass_the_gate(patch):
-    patch.setattr(Custody, "when_let_out", lambda _, run, then: then())
+    patch.setattr(NodeRegisters, "when_let_out", lambda _, run, then: then())
 
 
 def passes_packets_on_as_after_a_failure(patch):
@@ -333,8 +333,8 @@ def does_not_break_its_streams(patch):
 
 
 def seals_whatever_the_holders_say(patch):
-    patch.setattr(Custody, "may_seal", lambda *_: True)
-    patch.setattr(Custody, "has_mended", lambda *_: True)
+    patch.setattr(NodeRegisters, "may_seal", lambda *_: True)
+    patch.setattr(NodeRegisters, "has_mended", lambda *_: True)
     patch.setattr(Outages, "may_do_without", lambda _, switches: not {*"pq"} <= switches)
 
 

@@ -6,7 +6,7 @@ from itertools import product
 import pytest
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Page, Phase, Purpose, Run
-from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
+from tasuki.forwarding.machine.registers.gates import OVERDUE_TICKS
 from tasuki.forwarding.messages import CellWrites
 from tasuki.forwarding.packets import EXCESS, record
 from tasuki.forwarding.snapshots import OrderId, Snapshot

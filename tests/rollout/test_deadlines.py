@@ -17,10 +17,10 @@ from tasuki.rollout.view.jobs import run_here
 from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_custody import holders, pause, wake
 from tests.rollout.test_departures import Moving
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_keepers import holders, pause, wake
 from tests.rollout.test_partitions import cut_off, heal, idle, progress
 from tests.rollout.test_silent_machines import skip
 from tests.rollout.test_stops import start, stop

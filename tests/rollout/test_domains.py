@@ -10,9 +10,9 @@ from tasuki.fabric import Endpoint, Fabric, Link, Switch, SwitchModel
 from tasuki.rollout import AdminState
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail
+from tests.rollout.test_keepers import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_partitions import cut_off, heal, idle
 from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL

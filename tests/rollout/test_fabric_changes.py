@@ -12,7 +12,7 @@ from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.model.records import RESTART, ChangeStep, MachineRecord, unpack
 from tasuki.rollout.operations import deadlines, trial
 from tasuki.rollout.operations.trial import ChangeVerdict
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import keeping
 from tasuki.rollout.view.jobs import run_here
 from tasuki.rollout.wishes import intent
 from tasuki.rollout.wishes.walkthrough import Walkthrough
@@ -231,12 +231,12 @@ def test_an_upgrade_ends_no_switch_whose_cells_their_next_holder_has_not_confirm
     cluster.inherited = {spare.boot}
     cluster.until(lambda: cluster.wiring.processes.get(standby, spare) is not spare)
     cluster.inherited = {first.boot}  # It drains before the standby is in any route again.
-    cluster.until(lambda: custody.is_keeper(cluster.situation, owner))
+    cluster.until(lambda: keeping.is_keeper(cluster.situation, owner))
     cluster.wiring.processes[standby].paused = True
     for _ in range(round(1 / cluster.tick_s)):
         cluster.tick(lambda: None)
         is_ended = cluster.leader.state.node(owner).ended_boot == first.boot
-        assert not (is_ended and custody.is_keeper(cluster.situation, owner))
+        assert not (is_ended and keeping.is_keeper(cluster.situation, owner))
     assert cluster.wiring.processes[owner] is first
     cluster.wiring.processes[standby].paused = False
     cluster.until(lambda: cluster.wiring.processes.get(owner, first) is not first)

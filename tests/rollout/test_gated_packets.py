@@ -5,9 +5,9 @@ from dataclasses import replace
 from tasuki.rollout import packet_counts
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import REGISTER, counting_cluster, holders, pause, wake
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail, lost_since
+from tests.rollout.test_keepers import REGISTER, counting_cluster, holders, pause, wake
 from tests.rollout.test_lone_holders import counting_on, three_hosts, two_hosts
 from tests.rollout.test_partitions import idle
 from tests.rollout.test_silent_machines import skip

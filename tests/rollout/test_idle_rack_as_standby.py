@@ -9,7 +9,7 @@ from tasuki.forwarding.terms import ReplicaSet
 from tasuki.rollout import Totals
 from tasuki.rollout.hardware import moves
 from tasuki.rollout.model.records import HomeRecord
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import quorums
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
@@ -178,5 +178,5 @@ def test_the_crash_of_a_machine_with_every_host_and_every_rack_undoes_no_shown_w
 def test_a_keeper_that_has_left_the_fabric_is_written_off():
     cluster = counting()
     current = replace(cluster.stored.current("a"), keepers={REGISTER: (ReplicaSet(("retired",), 1),)})
-    *_, kept = custody.replica_sets(cluster.situation, current, REGISTER)
+    *_, kept = quorums.replica_sets(cluster.situation, current, REGISTER)
     assert (kept.members, kept.is_short) == ((), True)

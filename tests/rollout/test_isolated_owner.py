@@ -3,8 +3,8 @@
 import pytest
 
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_custody import REGISTER, holders, losses
 from tests.rollout.test_dead_links import all_arrive, cut_links
+from tests.rollout.test_keepers import REGISTER, holders, losses
 from tests.rollout.test_order import on_spines
 
 

@@ -9,12 +9,12 @@ from msgspec import structs
 from tasuki.fabric import Fabric, StageUse
 from tasuki.place import SramLedger
 from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, Totals
-from tasuki.rollout.routing import standbys
+from tasuki.rollout.registers import standbys
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
-from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_keepers import expect_counting_to_go_on
 from tests.simulator.histories import includes
 
 REGISTER = "a:r0"

@@ -4,9 +4,9 @@ import pytest
 
 from tasuki.rollout import Situation, State, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
 from tests.rollout.test_domains import nodes_of
+from tests.rollout.test_keepers import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_late_packets import await_the_commit, begin_a_move, last_owner, lost_after_s, send
 from tests.rollout.test_order import on_spines
 from tests.rollout.test_order import send as send_one_flow

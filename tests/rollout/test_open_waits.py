@@ -11,10 +11,10 @@ import pytest
 from tasuki.forwarding import Run
 from tasuki.rollout import DEFAULT_POLICY
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_custody import REGISTER, holders, losses, pause, wake
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_keepers import REGISTER, holders, losses, pause, wake
 from tests.rollout.test_order import on_spines
 from tests.rollout.test_partitions import RACKS, idle, is_live
 from tests.rollout.test_schedules import with_a_large

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tasuki.rollout.routing import custody
-from tasuki.rollout.routing.stakes import registers_at_stake
+from tasuki.rollout.registers import keeping
+from tasuki.rollout.registers.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent
-from tests.rollout.test_custody import REGISTER, holders, pause
+from tests.rollout.test_keepers import REGISTER, holders, pause
 from tests.rollout.test_lone_holders import counting_on, three_hosts
 from tests.rollout.test_partitions import idle
 
@@ -39,7 +39,7 @@ def test_a_drain_that_keeps_registers_waits_for_a_paused_owner_whenever_the_stan
     cluster.wiring.kill(standby)
     idle(cluster, 70 - crash_after_s)
     assert not cluster.stored.given_up()
-    assert custody.is_keeper(cluster.situation, owner)
+    assert keeping.is_keeper(cluster.situation, owner)
 
 
 def test_a_drain_that_keeps_registers_gives_a_holder_up_once_others_have_the_cells():

@@ -4,9 +4,9 @@ import pytest
 
 from tasuki.rollout import packet_counts, reconciler
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import REGISTER, expect_counting_to_go_on, losses
 from tests.rollout.test_dead_links import send_across, take_a_lease
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_keepers import REGISTER, expect_counting_to_go_on, losses
 from tests.rollout.test_partitions import idle
 from tests.rollout.test_stops import restart_all
 from tests.rollout.test_tight_links import slow_down

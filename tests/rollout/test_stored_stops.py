@@ -8,7 +8,7 @@ import pytest
 from tasuki.control.persistence import ledger, schema
 from tasuki.rollout import Totals, packet_counts
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import counting_cluster, expect_counting_to_go_on, losses
+from tests.rollout.test_keepers import counting_cluster, expect_counting_to_go_on, losses
 from tests.rollout.test_stops import restart_all, start, stop, version_met
 
 

@@ -11,12 +11,12 @@ from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import ReplicaSet, Stamp
 from tasuki.place import single_failures
 from tasuki.rollout import AdminState, CellsRead, State
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import stored_cells
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import REGISTER, holders, losses, stop
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_keepers import REGISTER, holders, losses, stop
 from tests.rollout.test_lone_holders import counting_on, expect_no_shown_write_lost, three_hosts, two_hosts
 from tests.rollout.test_partitions import cut_off, idle
 from tests.rollout.test_route_entries import with_entries
@@ -277,9 +277,9 @@ def test_a_register_gets_its_arbiter_once_another_has_given_the_room_back():
 def test_a_reading_with_no_written_cell_replaces_the_cells_of_an_earlier_term():
     state = State(saved_cells={REGISTER: Snapshot(Stamp(7, 0, 5), (Page(0, 1, b"cells"),))})
     for older in (Stamp(6, 0, 9), Stamp(7, 0, 4)):
-        custody.save_unless_older(state, REGISTER, CellsRead(Snapshot(older), frozenset("s")))
+        stored_cells.save_unless_older(state, REGISTER, CellsRead(Snapshot(older), frozenset("s")))
         assert state.saved_cells[REGISTER].pages
-    custody.save_unless_older(state, REGISTER, CellsRead(Snapshot(Stamp(9, 0, 0)), frozenset("s")))
+    stored_cells.save_unless_older(state, REGISTER, CellsRead(Snapshot(Stamp(9, 0, 0)), frozenset("s")))
     assert not state.saved_cells[REGISTER].pages
 
 

@@ -8,9 +8,9 @@ from msgspec import structs
 from tasuki.rollout.routing.flips import release_to_run
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
-from tests.rollout.test_custody import holders, pause
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_keepers import holders, pause
 
 
 def test_another_build_does_not_take_over_while_an_owner_awaits_its_cells():

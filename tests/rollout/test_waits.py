@@ -55,7 +55,7 @@ def drops(cluster):
     [
         case
         for case in product([last_uplinks, last_copies], ["xy", "xY"], ["kill", "pause"])
-        if case != (last_copies, "xY", "pause")  # An emptied switch may not stand in: see test_custody.py.
+        if case != (last_copies, "xY", "pause")  # An emptied switch may not stand in: see test_keepers.py.
     ],
 )
 def test_packets_wait_for_their_last_switch_to_be_reprogrammed(pair, segments, how, reprogram_ms):

@@ -38,7 +38,7 @@ from tasuki.rollout import (
     State,
     reconciler,
 )
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import stored_cells
 from tasuki.wire.p4runtime.externs import DeviceConfig
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.simulator.nodes import Process
@@ -161,13 +161,13 @@ class Leader:
             if not current.keepers or current.number in self._storing:
                 continue
             found = {}
-            for register, holders in custody.to_store(self.situation(self.world.now_s), current).items():
+            for register, holders in stored_cells.to_store(self.situation(self.world.now_s), current).items():
                 read = self._read_cells(register, holders)
                 if register in current.keepers and read.answered.issuperset(holders):
                     found[register] = read
             if found:
                 self._storing.add(current.number)
-                store = partial(custody.store_cells, read_in=current, found=found)
+                store = partial(stored_cells.store_cells, read_in=current, found=found)
                 self.ask(
                     reconciler.ChangeIntent(store), lambda _, done=current.number: self._storing.remove(done)
                 )

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from tasuki.forwarding.machine.custody.log import Checkpoint, Record
+from tasuki.forwarding.machine.registers.log import Checkpoint, Record
 
 
 @dataclass

@@ -1,6 +1,6 @@
 import pytest
 
-from tasuki.forwarding.machine.custody.log import Membership
+from tasuki.forwarding.machine.registers.log import Membership
 from tests.simulator.outages import OutageWorld
 from tests.simulator.promises import BrokenPromiseError
 

@@ -3,14 +3,14 @@
 import pytest
 
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.machine.custody import holder
-from tasuki.forwarding.machine.custody.gates import Gates
-from tasuki.forwarding.machine.custody.voter import Voter
+from tasuki.forwarding.machine.registers import holder
+from tasuki.forwarding.machine.registers.gates import Gates
+from tasuki.forwarding.machine.registers.voter import Voter
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import Broken, CellWrites
 from tasuki.forwarding.terms import Conclusion, ReplicaSet, Vote
 from tasuki.rollout.counts import accounts
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import keeping, quorums
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_lone_holders import counting_on, holders, three_hosts
@@ -74,7 +74,8 @@ def begins_before_the_last_generation_has_ended(patch):
 
 
 def takes_silence_for_death(patch):
-    patch.setattr(custody, "is_given_up", lambda situation, node: node in situation.observed.down)
+    for module in (quorums, keeping):
+        patch.setattr(module, "is_given_up", lambda situation, node: node in situation.observed.down)
 
 
 def reports_no_loss(patch):

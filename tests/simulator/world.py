@@ -27,7 +27,7 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations.deadlines import OVERDUE
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import keeping
 from tasuki.rollout.wishes import intent
 from tasuki.wire.p4runtime.externs import BankKey
 from tests.simulator import tenants
@@ -399,7 +399,7 @@ class World:
     def _kept(self, register: str) -> dict[str, Write | None]:
         """Returns the last write on each living switch that the leader names as a member or a keeper."""
         current = self.stored.current(register.partition(":")[0])
-        names = {switch for switch, kept in custody.keepers_of(self.stored).items() if register in kept}
+        names = {switch for switch, kept in keeping.keepers_of(self.stored).items() if register in kept}
         names.update(current.routing.holders.get(register, ()) if current else ())
         names.add(current and current.routing.arbiters.get(register))
         machines = {

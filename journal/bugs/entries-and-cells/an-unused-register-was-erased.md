@@ -9,6 +9,6 @@ reported. A check of the data plane found it.
 has stored the cells. A later version that uses one starts from those, as after a planned stop. To keep it on a switch would have taken room that the specification
 does not charge.
 
-**Test.** `test_a_register_keeps_its_cells_through_a_version_that_only_declares_it` in `tests/cluster/test_lone_registers.py`, and three in `tests/rollout/test_custody.py`.
+**Test.** `test_a_register_keeps_its_cells_through_a_version_that_only_declares_it` in `tests/cluster/test_lone_registers.py`, and three in `tests/rollout/test_keepers.py`.
 
 **Cost.** Room in the store, for as long as the register is declared.

@@ -10,7 +10,7 @@ it rebinds, and reports it. A standby that lacks the stamp runs nothing, and a l
 standby.
 
 **Test.** `test_a_standby_that_has_missed_writes_waits_for_its_owner` in `tests/forwarding/test_standbys.py`, and
-`test_a_leader_does_not_replace_a_silent_owner_by_a_standby_that_has_missed_its_writes` in `tests/rollout/test_custody.py`.
+`test_a_leader_does_not_replace_a_silent_owner_by_a_standby_that_has_missed_its_writes` in `tests/rollout/test_keepers.py`.
 
 **Cost.** After those two failures the flows have no path until the owner answers, is known to be dead, or is given up with `drain
 --allow-drops`.

@@ -14,6 +14,6 @@ has heard of the commit.
 A whole copy tells each node on its way that the route works, so the standby waits for its owner's last word.
 
 **Test.** `test_a_standby_that_fell_silent_in_a_flip_does_not_replace_an_owner_that_went_on` and `test_a_standby_does_not_replace_an_owner_that_went_on_alone_unaware_of_a_commit`
-in `tests/rollout/test_custody.py`.
+in `tests/rollout/test_keepers.py`.
 
 **Cost.** The flows wait for that owner, as they do outside a flip.

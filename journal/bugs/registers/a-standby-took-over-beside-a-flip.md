@@ -10,6 +10,6 @@ behind. Its owner woke, the standby caught up and took over, and a moment later 
 higher stamp wins.
 
 **Test.** `test_a_standby_does_not_replace_an_owner_that_went_on_alone_unaware_of_a_commit[0]` and the next in
-`tests/rollout/test_custody.py`.
+`tests/rollout/test_keepers.py`.
 
 **Cost.** Such a flip moves the register both ways, and waits for that.

@@ -12,7 +12,7 @@ The other buffers its packets, unrun, and the next owner runs them. [What is lef
 it takes to notice a cut, and a leader that overrules the two.
 
 **Test.** Three in `tests/forwarding/test_standbys.py`, and `test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost` in
-`tests/rollout/test_custody.py`.
+`tests/rollout/test_keepers.py`.
 
 **Cost.** If a holder and a relay have both failed, the register's packets are buffered until one returns or a leader has laid new routes.
 They used to go on at once.

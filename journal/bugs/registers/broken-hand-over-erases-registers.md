@@ -10,7 +10,7 @@ stay on as keepers until the new ones have confirmed (`rollout/custody.py`), and
 
 At first only the leader repeated a hand-over. The simulator then found two seeds in which traffic did not return while there was no leader, so the nodes now do it too.
 
-**Tests.** `test_cells_outlast_a_pause_of_the_switches_that_pass_them_on` in `tests/rollout/test_custody.py`, and
+**Tests.** `test_cells_outlast_a_pause_of_the_switches_that_pass_them_on` in `tests/rollout/test_keepers.py`, and
 `test_a_hand_over_that_died_is_repeated_and_the_waiting_packets_run_in_order` in `tests/forwarding/test_machine.py`.
 
 **Cost.** If an old holder crashes in the middle of a hand-over, the packets wait for the leader's next generation. Each generation with registers takes one more

@@ -10,7 +10,7 @@ owner starts from that if no switch has the cells. At first nothing waited for t
 emptied the register. Now the switch that leaves stays a keeper, and is let go by the very commit that stores the cells.
 
 **Test.** `test_the_cells_outlast_a_crash_of_their_only_holder`, in `tests/cluster/test_lone_registers.py`, and
-`test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogrammed` in `tests/rollout/test_custody.py`.
+`test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogrammed` in `tests/rollout/test_keepers.py`.
 
 **Cost.** A commit a second for each such deployment whose cells change, and less often for large registers. The switch drains about
 0.1 s later, plus the time to read the register.

@@ -5,6 +5,6 @@ The leader still hears it, and so does not let the standby stand in. The flows w
 
 **Why it stays.** To let the standby run them would lose those writes, which is worse. A fix would have the leader carry the cells from the owner to the standby. That has not been tried.
 
-**Test.** `test_flows_go_on_while_only_the_leader_can_reach_an_owner_that_is_ahead_of_its_standby` in `tests/rollout/test_custody.py` is expected to fail.
+**Test.** `test_flows_go_on_while_only_the_leader_can_reach_an_owner_that_is_ahead_of_its_standby` in `tests/rollout/test_keepers.py` is expected to fail.
 So is a test in `tests/rollout/test_open_failures.py`, in which the only holder is cut off for good. The deployment is placed again every few seconds,
 and no version goes live. The simulator found that.

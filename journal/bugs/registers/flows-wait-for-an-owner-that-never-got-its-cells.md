@@ -16,6 +16,6 @@ the new owner has no standby yet, and so awaits no receipt.
 A relay's word would often not do either. If the link dies just after the `Close` was put into it, only the new owner knows whether that arrived.
 So it would take receipts from the old owner, as a third holder, until the leader has heard from the new one.
 
-**Test.** `test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_hand_over` in `tests/rollout/test_custody.py`, which is expected to fail.
+**Test.** `test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_hand_over` in `tests/rollout/test_keepers.py`, which is expected to fail.
 
 **Found by.** The simulator's check of paths.

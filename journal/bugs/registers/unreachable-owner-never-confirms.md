@@ -7,7 +7,7 @@ stayed a keeper.
 
 **Fix.** An owner's `Run` stays open until its hold has ended, unless it is superseded.
 
-**Test.** `test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach`, in `tests/rollout/test_custody.py`.
+**Test.** `test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach`, in `tests/rollout/test_keepers.py`.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@
 **Fix.** A restore never drops cells. `backup` and `restore` first have the leader store all registers. See [the
 decision](../../decisions/registers-through-a-restore.md).
 
-**Test.** `tests/cluster/test_backups.py`, `tests/rollout/test_custody.py`.
+**Test.** `tests/cluster/test_backups.py`, `tests/rollout/test_keepers.py`.
 
 **Cost.** Both commands read every register, and the copies take room in the store. `register_losses` still rises for a restore onto a
 running cluster, even if no packet came.

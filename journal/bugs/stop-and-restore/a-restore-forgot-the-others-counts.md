@@ -7,6 +7,6 @@ of [the fix for older stores](a-restore-trusted-an-older-store.md), which had ca
 
 **Fix.** Only its serial says that. Otherwise each deployment keeps the higher counts, and booked losses always stay.
 
-**Test.** `test_each_deployment_keeps_the_higher_counts_of_a_backup_and_the_store` in `tests/rollout/test_custody.py`.
+**Test.** `test_each_deployment_keeps_the_higher_counts_of_a_backup_and_the_store` in `tests/rollout/test_keepers.py`.
 
 **Cost.** None.

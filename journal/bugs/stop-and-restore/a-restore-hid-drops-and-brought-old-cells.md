@@ -11,7 +11,7 @@ committed nothing is in flight, so what has entered and not come out is booked a
 in use are dropped. To stop the cluster first lost: a restore that is killed would leave it stopped.
 
 **Test.** `test_the_packets_that_a_restore_loses_are_counted` in `tests/rollout/test_stops.py`, and `test_a_restore_starts…` in
-`tests/rollout/test_custody.py`.
+`tests/rollout/test_keepers.py`.
 
 **Cost.** A stored deployment has one more field. A rack that is silent through the restore makes the figure inexact by what it has not
 reported. Nothing is booked for a backup of 0.3.0, or of a store that was lost, since nothing says that the running routes are its own.

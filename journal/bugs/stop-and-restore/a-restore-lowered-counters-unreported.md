@@ -9,7 +9,7 @@ the operator's tools showed it.
 **Fix.** The loss is booked, and earlier ones stay booked. To keep the later counts lost: they lack the rows and counters that were deleted
 since, which the restore is there to bring back.
 
-**Test.** `test_a_restore_books_the_counts_that_have_left_their_switches_since_the_backup` in `tests/rollout/test_custody.py`.
+**Test.** `test_a_restore_books_the_counts_that_have_left_their_switches_since_the_backup` in `tests/rollout/test_keepers.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A register that stays in custody is left to custody's own reports, and one that a later stop has stored is not booked. A recovery that is under way still is.
 
-**Test.** `test_a_restore_that_keeps_every_write_reports_no_loss`. Two tests in `test_custody.py` had expected the false report. They now crash the keepers first.
+**Test.** `test_a_restore_that_keeps_every_write_reports_no_loss`. Two tests in `test_keepers.py` had expected the false report. They now crash the keepers first.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ again, and no loss was reported.
 **Fix.** A restore goes by the registers of every version. Stored cells stay only if the store that is replaced has the same, and no switch
 has them. If that store is lost they stay, and a loss is reported. The count of losses goes on.
 
-**Test.** `test_the_cells_of_a_stop_do_not_come_back_once_the_cluster_has_run_on` and the next in `tests/rollout/test_custody.py`.
+**Test.** `test_the_cells_of_a_stop_do_not_come_back_once_the_cluster_has_run_on` and the next in `tests/rollout/test_keepers.py`.
 
 **Cost.** A restore into a new store reports a loss even if the backup was the cluster's last state.

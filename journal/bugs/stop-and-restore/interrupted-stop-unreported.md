@@ -7,7 +7,7 @@
 **Fix.** That generation takes the holders as its keepers, until their cells are stored. The next commit books whatever they have lost, as
 after any crash. A restore books its losses too.
 
-**Test.** `test_the_cells_that_an_interrupted_stop_loses_are_reported`, in `tests/rollout/test_custody.py`.
+**Test.** `test_the_cells_that_an_interrupted_stop_loses_are_reported`, in `tests/rollout/test_keepers.py`.
 
 **Cost.** None.
 

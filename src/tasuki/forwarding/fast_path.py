@@ -1,4 +1,7 @@
-"""What a node's machine asks of a datapath that serves steady registers. See `machine/custody/offload.py`."""
+"""What a node's machine asks of a datapath that serves steady registers.
+
+See `machine/registers/offload.py`.
+"""
 
 import math
 from collections.abc import Sequence

@@ -301,7 +301,7 @@ class Pair(msgspec.Struct, frozen=True, array_like=True):
 
     A holder `is_covered` while it is paired and both its streams are whole. It `takes_packets` if it has
     entries that run them, and none is leaving. An owner that `takes_turns` holds its packets after it has
-    yielded, and `wants_to_run` them itself. See `machine/custody/switchover.py`.
+    yielded, and `wants_to_run` them itself. See `machine/registers/switchover.py`.
     """
 
     round: int

@@ -53,7 +53,7 @@ class Standing:
     `is_decisive` has all of the generation's visible writes, and the other holder can add none without it.
 
     A member `may_lack_writes` if it has come back from a log that need not have all that it had: see
-    `machine/custody/log.py`.
+    `machine/registers/log.py`.
     """
 
     round: int = 0

@@ -54,7 +54,6 @@ from tasuki.rollout.operations.status import (
     waiting_for,
 )
 from tasuki.rollout.reconciler import Reconciler
-from tasuki.rollout.routing import custody
 from tasuki.rollout.routing.buffering import buffers_begun_packets
 from tasuki.rollout.routing.generations import (
     admitting_racks,
@@ -135,7 +134,6 @@ __all__ = [
     "admitting_racks",
     "buffers_begun_packets",
     "counts_age_s",
-    "custody",
     "forecast",
     "hosts_of",
     "intent",

@@ -17,9 +17,9 @@ from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.node.register_log import files
 from tasuki.forwarding import Register
 from tasuki.forwarding.fast_path import SteadyHolder, StreamEdge
-from tasuki.forwarding.machine.custody.copies import NodeCopy, RegisterCopies
-from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
-from tasuki.forwarding.machine.custody.log import NoLog
+from tasuki.forwarding.machine.registers.copies import NodeCopy, RegisterCopies
+from tasuki.forwarding.machine.registers.gates import OVERDUE_TICKS
+from tasuki.forwarding.machine.registers.log import NoLog
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.marks import Lanes, MarkTable
 from tasuki.forwarding.messages import CellsReceipt, CellWrites

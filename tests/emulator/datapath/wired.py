@@ -17,7 +17,7 @@ from tasuki.emulator.engine import Cells, NativeLoop
 from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.link import NodeLink
 from tasuki.forwarding import Delivery, HangUp, NodeMachine
-from tasuki.forwarding.machine.custody.log import NO_LOG
+from tasuki.forwarding.machine.registers.log import NO_LOG
 from tasuki.forwarding.packets import split_records
 from tests.emulator.datapath import far_end
 from tests.emulator.node.rig import Packet, counting_segment

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
-from tasuki.forwarding.machine.custody.orders import MOST_ORDERS
+from tasuki.forwarding.machine.registers.orders import MOST_ORDERS
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import ReplicaSet
 from tests.support.graphs import COUNT, alone, stateful

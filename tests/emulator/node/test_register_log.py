@@ -11,7 +11,7 @@ import pytest
 from tasuki.emulator.engine import append_to_ring
 from tasuki.emulator.node.register_log import core, files
 from tasuki.errors import ConflictError
-from tasuki.forwarding.machine.custody.log import Membership
+from tasuki.forwarding.machine.registers.log import Membership
 from tasuki.forwarding.snapshots import OrderId
 from tests.emulator.node.test_orders import write
 from tests.support.graphs import COUNT, alone, stateful

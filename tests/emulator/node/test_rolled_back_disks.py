@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.emulator.engine import append_to_ring
 from tasuki.emulator.node.register_log import files
-from tasuki.forwarding.machine.custody.log import Membership
+from tasuki.forwarding.machine.registers.log import Membership
 
 RECORD = Membership("a:r0")
 

@@ -1,7 +1,7 @@
 """Names the orders that write to registers, and tells each register which of its orders are settled.
 
-A register remembers the names beside its cells: see `forwarding/machine/custody/orders.py`. That an order is
-settled goes along with the register's next order. If the leader ends first, the register only remembers
+A register remembers the names beside its cells: see `forwarding/machine/registers/orders.py`. That an order
+is settled goes along with the register's next order. If the leader ends first, the register only remembers
 longer.
 """
 

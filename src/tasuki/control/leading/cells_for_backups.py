@@ -10,7 +10,7 @@ from tasuki.control.persistence.store_room import require_room
 from tasuki.control.tenants.saving import read_cells
 from tasuki.errors import QuotaError
 from tasuki.rollout import CellsRead, Generation, Situation, State
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import quorums, stored_cells
 
 _DEPLOYMENTS_AT_ONCE = 8
 _TRIES, _TRY_AGAIN_AFTER_S = 20, 0.1
@@ -54,7 +54,7 @@ async def _store_the_rest(
     if (current := situation.state.current(deployment)) is None:
         return True
     rest = {*current.routing.holders, *current.keepers} - stored
-    sources = {each: custody.with_latest_writes(situation, current, each) for each in sorted(rest)}
+    sources = {each: quorums.with_latest_writes(situation, current, each) for each in sorted(rest)}
     in_reach = {each: tuple(filter(situation.up, switches)) for each, switches in sources.items()}
     found = await read_cells(leader.fleet, in_reach)
     whole = {each for each, read in found.items() if read.answered.issuperset(sources[each])}
@@ -72,5 +72,5 @@ def _with_cells(given: Situation, read_in: Generation, found: Mapping[str, Cells
     state, current = given.state.draft(), given.state.current(read_in.deployment)
     if current and current.number == read_in.number:
         for register in found.keys() & {*current.routing.holders, *current.keepers}:
-            custody.save_unless_older(state, register, found[register])
+            stored_cells.save_unless_older(state, register, found[register])
     return state

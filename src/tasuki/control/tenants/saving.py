@@ -19,7 +19,7 @@ from tasuki.rollout import CellsRead, Generation, Situation, State, owner_of, pa
 from tasuki.rollout.counts.counters import CopyId, counting_copies, take_checkpoints
 from tasuki.rollout.model.count_records import Arrays
 from tasuki.rollout.model.indexed import mapped
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import stored_cells
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
 
 _REGISTERS_AT_ONCE = 8
@@ -81,7 +81,7 @@ async def _read_register(fleet: Fleet, query: RegisterQuery, holders: tuple[str,
 
 
 def _with_unprotected_cells(fabric: Fabric, generation: Generation) -> str | None:
-    """Name a generation's deployment, unless `custody.to_store` is sure to find nothing in it."""
+    """Name a generation's deployment, unless `stored_cells.to_store` is sure to find nothing in it."""
     is_exposed = any(map(fabric.risks_shared_by, generation.routing.holders.values()))
     return generation.deployment if is_exposed or generation.keepers else None
 
@@ -149,7 +149,7 @@ class Checkpoints:
                 situation, earlier, storing = self._situation(), storing, {}
                 names = sorted(set(unprotected(situation.state.generations).values()))
                 for current in filter(None, map(situation.state.current, names)):
-                    if not (lone := custody.to_store(situation, current)):
+                    if not (lone := stored_cells.to_store(situation, current)):
                         continue
                     task = earlier.get(current.number)
                     is_awaited = not lone.keys().isdisjoint(current.keepers)
@@ -178,7 +178,7 @@ class Checkpoints:
                 size_bytes = sum(new.size_bytes for new in changed)
                 cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
                 with contextlib.suppress(TasukiError):
-                    await self._change(partial(custody.store_cells, read_in=current, found=settled))
+                    await self._change(partial(stored_cells.store_cells, read_in=current, found=settled))
         return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
 
     async def follow_returns(self) -> None:

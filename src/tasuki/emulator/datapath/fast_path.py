@@ -10,7 +10,7 @@ from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import NativeDatapath
 from tasuki.forwarding import TICK_S
 from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder
-from tasuki.forwarding.machine.custody.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
+from tasuki.forwarding.machine.registers.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
 from tasuki.forwarding.messages import CellsUpdate
 
 # Finding a register's changes takes time in proportion to its size. This is ten times the time for one cell.

@@ -50,7 +50,7 @@ from tasuki.forwarding import (
 from tasuki.forwarding.cpu_port import Entered, PacketsIn
 from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.machine import Notice
-from tasuki.forwarding.machine.custody import NO_LOG
+from tasuki.forwarding.machine.registers import NO_LOG
 from tasuki.forwarding.node import RETRY_S
 from tasuki.forwarding.packets import (
     EXCESS,

@@ -2,8 +2,8 @@
 
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, NodeMachine, Notice
-from tasuki.forwarding.machine.custody import TrackedCells
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, LinkOutbox, PacketBatch
+from tasuki.forwarding.machine.registers import TrackedCells
 from tasuki.forwarding.machine.sessions import HangUp, Invited
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
 

@@ -31,8 +31,8 @@ from functools import partial
 from itertools import count
 
 from tasuki.forwarding.entries import UNRUN, NextHop
-from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.registers import NodeRegisters
 from tasuki.forwarding.machine.traffic import NodeTraffic, NoRoute
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS
@@ -78,12 +78,12 @@ class Barriers:
     def __init__(
         self,
         traffic: NodeTraffic,
-        custody: Custody,
+        registers: NodeRegisters,
         resuming: Mapping[Vertex, NoRoute],
         examine: Callable[[list[Vertex]], None],
     ) -> None:
-        self._traffic, self._custody, self._resuming, self._examine = traffic, custody, resuming, examine
-        self._account = custody.account
+        self._traffic, self._registers, self._resuming, self._examine = traffic, registers, resuming, examine
+        self._account = registers.account
         self._waits: list[_Wait] = []
         self._serials = count()
 
@@ -162,7 +162,7 @@ class Barriers:
             return False
         if vertex.gate and not wait.is_at_the_gate:
             wait.is_at_the_gate = True
-            self._custody.when_let_out(vertex, partial(self._pass_the_gate, wait))
+            self._registers.when_let_out(vertex, partial(self._pass_the_gate, wait))
         return wait.has_passed_the_gate or vertex.gate is None
 
     def _pass_the_gate(self, wait: _Wait) -> None:
@@ -251,7 +251,7 @@ class Barriers:
         vertex = wait.vertex
         if wait.on_reply:
             wait.on_reply()
-            self._custody.review(vertex.generation)
+            self._registers.review(vertex.generation)
         elif wait.asker is None:
             vertex.moving -= {wait.group}
             vertex.hops_in_use.pop(wait.group, None)

@@ -6,10 +6,10 @@ from collections.abc import Iterable, Mapping
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Forward, Ingress, NextHop, Resume, Run
 from tasuki.forwarding.machine import silences
 from tasuki.forwarding.machine.barriers import Barriers
-from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.deliveries import Deliveries
 from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.leaving import Leaves
+from tasuki.forwarding.machine.registers import NodeRegisters
 from tasuki.forwarding.machine.traffic import NodeTraffic, NoRoute
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
@@ -36,21 +36,21 @@ class Closing:
     entries, so that a simulation replays exactly.
     """
 
-    def __init__(self, traffic: NodeTraffic, custody: Custody) -> None:
+    def __init__(self, traffic: NodeTraffic, registers: NodeRegisters) -> None:
         self.changed = False
         self.to_examine: dict[Vertex, None] = {}
         self.behind_packets: dict[Vertex, None] = {}
         self.releasing: dict[Vertex, None] = {}
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.waits = Waits()
-        self.deliveries = Deliveries(traffic, custody.account)
+        self.deliveries = Deliveries(traffic, registers.account)
         self._resuming: dict[Vertex, NoRoute] = {}
-        self.barriers = Barriers(traffic, custody, self._resuming, self.examine)
-        custody.quiesce, custody.note_passed = self.barriers.quiesce, self.barriers.note_passed
-        self.leaves = Leaves(traffic, custody, self.barriers, self.examine)
-        self.account = custody.account
+        self.barriers = Barriers(traffic, registers, self._resuming, self.examine)
+        registers.quiesce, registers.note_passed = self.barriers.quiesce, self.barriers.note_passed
+        self.leaves = Leaves(traffic, registers, self.barriers, self.examine)
+        self.account = registers.account
         self._traffic = traffic
-        self._custody = custody
+        self._registers = registers
 
     def wake(self, generation: NodeGeneration, held: Mapping[int, NodeGeneration]) -> None:
         """`held` are all the node's generations."""
@@ -63,7 +63,7 @@ class Closing:
                 self._resuming[vertex] = end
                 if takes_over_a_hold(vertex, end):
                     end.vertex.is_handed_on = True
-                    self._custody.review(end.vertex.generation)
+                    self._registers.review(end.vertex.generation)
             elif isinstance(action, Ingress):
                 self._traffic.ports.wake(vertex)
         for vertex in generation.vertices:
@@ -80,10 +80,10 @@ class Closing:
         traffic = self._traffic
         has_news = traffic.buffer.news or traffic.newly_holding or traffic.holds.is_filling
         has_news = has_news or self.deliveries.has_news
-        return self._custody.settled and not (self.to_examine or has_news)
+        return self._registers.settled and not (self.to_examine or has_news)
 
     def settle(self) -> None:
-        traffic, custody = self._traffic, self._custody
+        traffic, registers = self._traffic, self._registers
         while not self.settled:
             if traffic.buffer.news:
                 traffic.buffer.news, self.changed = False, True
@@ -92,8 +92,8 @@ class Closing:
                 traffic.holds.is_filling = False
                 self.examine(self.deliveries.settle())
             while traffic.newly_holding:
-                custody.review(traffic.newly_holding.pop().generation)
-            stirred, has_news = custody.settle()
+                registers.review(traffic.newly_holding.pop().generation)
+            stirred, has_news = registers.settle()
             self.changed |= has_news
             vertices, self.to_examine = [*self.to_examine, *stirred], {}
             for vertex in dict.fromkeys(vertices):
@@ -193,7 +193,7 @@ class Closing:
         self.leaves.retire(vertex)
         self.examine([*self._resuming, *self.waits.retire(vertex)])
         if vertex.registers:
-            self._custody.review(vertex.generation)
+            self._registers.review(vertex.generation)
 
     def _must_wait(self, vertex: Vertex) -> bool:
         if isinstance(vertex.entry.action, Deliver):
@@ -232,7 +232,7 @@ class Closing:
         self.leaves.review(vertex)
         if is_behind_a_backlog or vertex.has_input or vertex.held or self._is_still_resuming(vertex):
             return
-        if not self._custody.may_close(vertex):
+        if not self._registers.may_close(vertex):
             return
         if self._may_yet_send(vertex):
             self.behind_packets[vertex] = None

@@ -18,10 +18,10 @@ from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Register
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.machine.custody import NO_LOG, Custody, NewCells, RegisterCopies, WriteAheadLog
 from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.outboxes import Outboxes, PlainOutboxes
 from tasuki.forwarding.machine.reception import Reception
+from tasuki.forwarding.machine.registers import NO_LOG, NewCells, NodeRegisters, RegisterCopies, WriteAheadLog
 from tasuki.forwarding.machine.sessions import HangUp, Invited
 from tasuki.forwarding.machine.traffic import (
     Delivery,
@@ -78,8 +78,8 @@ class NodeMachine(Reception):
         loop = new_loop(fabric.metadata_budget_bytes)
         traffic = NodeTraffic(name, loop, outboxes or PlainOutboxes(loop), spare_bytes)
         copies = RegisterCopies(new_cells, new_buckets or new_cells, traffic.marks, log)
-        custody = Custody(traffic, copies, fast_path)
-        parts = traffic, copies, custody, segments, digests, empty_sockets, lease_clock
+        registers = NodeRegisters(traffic, copies, fast_path)
+        parts = traffic, copies, registers, segments, digests, empty_sockets, lease_clock
         super().__init__(name, *parts, has_a_fast_path=fast_path is not None)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
@@ -129,7 +129,7 @@ class NodeMachine(Reception):
 
     def keep_registers(self, register_ids: frozenset[str]) -> None:
         """Keeps these registers' cells even if no generation names them, and drops other unnamed cells."""
-        self._custody.keep(register_ids)
+        self._registers.keep(register_ids)
 
     def restore_cells(self, register: Register, generation: int, part: Snapshot) -> None:
         self._copies.restore(register, generation, part)
@@ -174,7 +174,7 @@ class NodeMachine(Reception):
 
     def tick(self) -> None:
         """To be called every few tens of milliseconds while `needs_tick`. Safety never depends on it."""
-        self._custody.tick()
+        self._registers.tick()
         self._traffic.books.unstamped = False
         self._closing.tick()
         self._dead_ends.tick()
@@ -182,13 +182,13 @@ class NodeMachine(Reception):
 
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
-        if self._custody.gates.needs_export:
+        if self._registers.gates.needs_export:
             self._closing.account()
 
     def reclaim(self, holder: int) -> None:
         """The fast path can serve a holder no longer."""
         if vertex := self._traffic.vertices.get(holder):
-            self._custody.offload.reclaim(vertex.generation.routes.deployment)
+            self._registers.offload.reclaim(vertex.generation.routes.deployment)
 
     def withhold_digests(self) -> None:
         """Withholds the digests of packets that wait at a gate. Call it before reading any digest."""
@@ -220,7 +220,7 @@ class NodeMachine(Reception):
             if vertex not in closing.to_examine:
                 closing.releasing[vertex] = None
         if closing.settled:
-            self._custody.offload.offload_holders()
+            self._registers.offload.offload_holders()
         if self.settled:
             self._renewals.renew()
             return []
@@ -297,7 +297,7 @@ class NodeMachine(Reception):
             or self._closing.deliveries.needs_tick
             or self._closing.barriers.needs_tick
             or self._closing.leaves.emptying
-            or self._custody.gates.needs_tick
+            or self._registers.gates.needs_tick
             or self._dead_ends.needs_tick
             or self._renewals.needs_tick
             or any(self._closing.firm_refusal_ticks.values())

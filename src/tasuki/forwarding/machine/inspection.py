@@ -4,9 +4,9 @@ from collections.abc import Callable, Iterable, Mapping
 
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import Run
-from tasuki.forwarding.machine.custody import Custody, RegisterCopies, TrackedCells
-from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.registers import NodeRegisters, RegisterCopies, TrackedCells
+from tasuki.forwarding.machine.registers.log import Checkpoint, Record
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.node import NodeRoutes, Progress
 from tasuki.forwarding.packets import SegmentRunner
@@ -17,8 +17,10 @@ from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 class Inspection:
     """The part of `NodeMachine` that reports and controllers use."""
 
-    def __init__(self, name: str, traffic: NodeTraffic, copies: RegisterCopies, custody: Custody) -> None:
-        self._name, self._traffic, self._copies, self._custody = name, traffic, copies, custody
+    def __init__(
+        self, name: str, traffic: NodeTraffic, copies: RegisterCopies, registers: NodeRegisters
+    ) -> None:
+        self._name, self._traffic, self._copies, self._registers = name, traffic, copies, registers
         self._generations = traffic.generations
 
     @property
@@ -46,18 +48,18 @@ class Inspection:
         return self._traffic.books.has_dropped
 
     def progress(self) -> dict[int, Progress]:
-        self._custody.account()
+        self._registers.account()
         has_successor = self._traffic.ports.has_successor
         return {
-            number: self._custody.progress(number, each.progress(has_successor))
+            number: self._registers.progress(number, each.progress(has_successor))
             for number, each in self._generations.items()
         }
 
     def holdings(self) -> dict[str, Holding]:
-        return self._custody.holdings()
+        return self._registers.holdings()
 
     def counts(self) -> dict[str, dict[str, int]]:
-        self._custody.account()
+        self._registers.account()
         self._traffic.books.uncounted = self._traffic.books.has_dropped = False
         return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
 
@@ -107,7 +109,7 @@ class Inspection:
 
     def take_work(self) -> list[tuple[NodeRoutes, float]]:
         """Returns each generation that has had packets here since the last call, and their time."""
-        self._custody.account()
+        self._registers.account()
         work = []
         for generation in self._generations.values():
             if generation.recent_work_s:
@@ -149,7 +151,7 @@ class Inspection:
         return copy.cells if copy else None
 
     def stamp(self, register_id: str) -> Stamp:
-        self._custody.offload.reclaim_register(register_id)
+        self._registers.offload.reclaim_register(register_id)
         copy = self._copies.by_id.get(register_id)
         return copy.stamp if copy else UNUSED
 
@@ -164,22 +166,22 @@ class Inspection:
 
         After a checkpoint that `is_final`, the node must not run again.
         """
-        self._custody.offload.reclaim_all()
-        self._custody.account()
+        self._registers.offload.reclaim_all()
+        self._registers.account()
         return self._copies.freeze(is_final=is_final)
 
     def recover(self, checkpoint: Checkpoint, records: Iterable[Record], *, is_log_whole: bool) -> None:
         """Takes up the copies of this node's last process, and keeps them until the first config."""
         self._copies.recover(checkpoint, records, is_log_whole=is_log_whole)
-        self._custody.keep_all()
+        self._registers.keep_all()
 
     def may_write(self, register_id: str) -> bool:
         """Says whether packets of the committed generations could yet be run on a register's cells here."""
-        return self._custody.may_write(register_id)
+        return self._registers.may_write(register_id)
 
     def owns(self, register_id: str, generation: int) -> bool:
         """Says whether a packet of this generation would use these cells here, now."""
-        return self._custody.serving(register_id, generation) is not None
+        return self._registers.serving(register_id, generation) is not None
 
     def has_carried_out(self, register_id: str, name: int) -> bool:
         """Says whether a register that this node `owns` has had an order, here or at an earlier owner."""
@@ -195,13 +197,13 @@ class Inspection:
         earlier = (
             OrderId(name, is_settled=True) for name in settled if self.has_carried_out(register_id, name)
         )
-        self._custody.publish(register_id, generation, {register_id: (*earlier, order)})
+        self._registers.publish(register_id, generation, {register_id: (*earlier, order)})
 
     def awaits_standby(self, register_id: str, generation: int) -> bool:
         """Says whether this node's standby has yet to get a register's cells."""
-        holder = self._custody.serving(register_id, generation)
+        holder = self._registers.serving(register_id, generation)
         return holder is not None and holder.awaits_first_receipt
 
     def when_safe(self, register_id: str, generation: int, on_outcome: Callable[[bool], None]) -> None:
         """Says in time whether cells that this node `owns` will outlast it, as they are now."""
-        self._custody.publish(register_id, generation, on_outcome=on_outcome)
+        self._registers.publish(register_id, generation, on_outcome=on_outcome)

@@ -19,8 +19,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, NextHop
 from tasuki.forwarding.machine.barriers import Barriers
-from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.registers import NodeRegisters
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import Leave, Vacated
@@ -32,27 +32,27 @@ class Leaves:
     def __init__(
         self,
         traffic: NodeTraffic,
-        custody: Custody,
+        registers: NodeRegisters,
         barriers: Barriers,
         examine: Callable[[Iterable[Vertex]], None],
     ) -> None:
         self.emptying: dict[Vertex, None] = {}
-        self._traffic, self._custody, self._barriers, self._examine = traffic, custody, barriers, examine
+        self._traffic, self._registers, self._barriers, self._examine = traffic, registers, barriers, examine
 
     def review(self, vertex: Vertex) -> None:
         """Takes an open entry's next steps, both as one that may be leaving and as a source."""
         generation = vertex.generation
         if generation.order or generation.leaves or vertex.is_leaving or vertex.is_aside:
-            self._custody.account()
+            self._registers.account()
             before = vertex.has_to_leave, vertex.is_leaving, vertex.is_vacated
             self._review_leave(vertex)
             self._review_vacancy(vertex)
             self._vacate_hops(vertex)
             if vertex.registers and before != (vertex.has_to_leave, vertex.is_leaving, vertex.is_vacated):
-                self._custody.review(generation)
+                self._registers.review(generation)
         if vertex.keeps_its_turn and not vertex.held:
             vertex.keeps_its_turn = False
-            self._custody.review(generation)
+            self._registers.review(generation)
 
     def retire(self, vertex: Vertex) -> None:
         """An entry that closes may have been the last here to use a hop."""
@@ -104,7 +104,7 @@ class Leaves:
 
     def _has_work(self, vertex: Vertex) -> bool:
         if vertex.gate:
-            self._custody.reclaim(vertex.generation)
+            self._registers.reclaim(vertex.generation)
         if vertex.held or vertex.gated_packets or self._traffic.buffer.places_of(vertex):
             return True
         return self._traffic.links.has_packets_of(vertex) or self._barriers.are_at(vertex)

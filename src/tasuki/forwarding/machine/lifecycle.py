@@ -7,12 +7,12 @@ from typing import Any
 from tasuki.errors import InputError
 from tasuki.forwarding.entries import Ingress, Run
 from tasuki.forwarding.machine.checks import check_routes
-from tasuki.forwarding.machine.custody import Custody, RegisterCopies
 from tasuki.forwarding.machine.dead_ends import DeadEnds
 from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.lease_probes import LeaseProbes
 from tasuki.forwarding.machine.outages import Outages
+from tasuki.forwarding.machine.registers import NodeRegisters, RegisterCopies
 from tasuki.forwarding.machine.renewals import Renewals
 from tasuki.forwarding.machine.sessions import Invited, Sessions
 from tasuki.forwarding.machine.traffic import NodeTraffic
@@ -37,7 +37,7 @@ class Lifecycle(Sessions):
         name: str,
         traffic: NodeTraffic,
         copies: RegisterCopies,
-        custody: Custody,
+        registers: NodeRegisters,
         segments: Callable[[Binding, Mapping[str, Any]], SegmentRunner],
         digests: Callable[[Binding], Iterable[Digests]],
         empty_sockets: Callable[[], bool],
@@ -45,7 +45,7 @@ class Lifecycle(Sessions):
         *,
         has_a_fast_path: bool,
     ) -> None:
-        super().__init__(name, traffic, copies, custody)
+        super().__init__(name, traffic, copies, registers)
         self.reports_passing_packets = False
         """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
         self._segments, self._digests, self._empty_sockets = segments, digests, empty_sockets
@@ -56,7 +56,7 @@ class Lifecycle(Sessions):
             traffic, lease_clock, self._closing.examine, has_a_fast_path=has_a_fast_path
         )
         self._lease_probes = LeaseProbes(self._traffic, self._closing.stops_packets)
-        self._outages = Outages(self._generations, self._closing, self._rebinding, self._custody)
+        self._outages = Outages(self._generations, self._closing, self._rebinding, self._registers)
         self._invitations = Invitations()
         self._has_opened_ports = False
 
@@ -79,17 +79,17 @@ class Lifecycle(Sessions):
             if (early := self._offered[neighbour].pop(generation.number, None)) is not None:
                 self._hear_bind(neighbour, generation)
                 for message in early:
-                    self._custody.receive(neighbour, message)
+                    self._registers.receive(neighbour, message)
 
     def _add(self, routes: NodeRoutes, *, is_by_invitation: bool = False) -> NodeGeneration:
         check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)
         generation = NodeGeneration(routes, routes.first_tags.get(self._name, 0))
         generation.is_by_invitation = is_by_invitation
-        self._custody.add(generation)
+        self._registers.add(generation)
         try:
             self._bind_segments(generation)
         except Exception:
-            self._custody.remove(generation)
+            self._registers.remove(generation)
             raise
         self._generations[generation.number] = generation
         self._renewals.add(generation)
@@ -107,7 +107,7 @@ class Lifecycle(Sessions):
             if isinstance(run := vertex.entry.action, Run):
                 if run.segment not in runners:
                     binding = generation.routes.bindings[run.segment]
-                    runners[run.segment] = self._segments(binding, self._custody.cells_of(vertex))
+                    runners[run.segment] = self._segments(binding, self._registers.cells_of(vertex))
                     generation.digests[run.segment] = tuple(self._digests(binding))
                 vertex.runner = runners[run.segment]
 
@@ -121,14 +121,14 @@ class Lifecycle(Sessions):
 
     def remove(self, number: int) -> None:
         if number in self._generations:
-            self._custody.offload.reclaim(self._generations[number].routes.deployment)
+            self._registers.offload.reclaim(self._generations[number].routes.deployment)
             self._traffic.ports.buffer_unleased(lambda each: each.generation.number == number)
         self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
         self._invitations.accepted.discard(number)
         self._renewals.remove(generation)
-        self._custody.remove(generation)
+        self._registers.remove(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._traffic.forget(vertex)
@@ -212,7 +212,7 @@ class Lifecycle(Sessions):
                 self._wake(generation)
                 if lacks_newest:
                     self._dead_ends.learn_of_missed_routes(generation)
-            self._custody.review(generation)
+            self._registers.review(generation)
         for generation in held:
             self._rebinding.lift_refusals(generation)
         self._note_change()
@@ -238,7 +238,7 @@ class Lifecycle(Sessions):
         The generations that it has left are only unloaded, and their deployments' commits are kept.
         """
         self.probe(frozenset())
-        self._custody.keep_all()
+        self._registers.keep_all()
         for generation in list(self._generations.values()):
             if generation.is_empty and generation.phase is not Phase.CLOSED:
                 self._unload(generation)
@@ -252,7 +252,7 @@ class Lifecycle(Sessions):
             self._closing.deliveries.forget(deployment)
 
     def _unload(self, generation: NodeGeneration) -> None:
-        self._custody.reclaim(generation)
+        self._registers.reclaim(generation)
         generation.is_unloaded = True
         generation.runners.clear()
         generation.digests.clear()

@@ -9,7 +9,7 @@
    on leaving until it has a hop, and its sources then return behind barriers.
 
 **A register loses no write.** The switch seals only if it runs none of the register's packets (see
-`custody/switchover.py`), and the holders are paired over two whole streams. It then breaks its streams, and
+`registers/switchover.py`), and the holders are paired over two whole streams. It then breaks its streams, and
 keeps its cells, standings and votes. To the register that is one cut, which `terms.py` allows at any time.
 
 **A stale entry cannot come back to life.** The way back is ordinary rebinding, so a neighbour that has
@@ -20,9 +20,9 @@ edges as it does down ones, and closes without the switch. A switch that restart
 from collections.abc import Mapping
 
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
 from tasuki.forwarding.machine.rebinding import Rebinding
+from tasuki.forwarding.machine.registers import NodeRegisters
 
 
 class Outages:
@@ -31,10 +31,10 @@ class Outages:
         generations: Mapping[int, NodeGeneration],
         closing: Closing,
         rebinding: Rebinding,
-        custody: Custody,
+        registers: NodeRegisters,
     ) -> None:
         self._generations, self._closing, self._rebinding = generations, closing, rebinding
-        self._custody = custody
+        self._registers = registers
         self._ordered: dict[int, None] = {}
         self._mending: dict[int, None] = {}
 
@@ -47,7 +47,7 @@ class Outages:
             generation.order = orders.get(number, 0)
             if not generation.order:
                 self._return_to(generation)
-            self._custody.watch(generation)
+            self._registers.watch(generation)
             self._closing.examine(generation.vertices)
             self._closing.changed = True
         self._ordered = dict.fromkeys(orders)
@@ -57,7 +57,7 @@ class Outages:
         for generation in filter(None, map(self._generations.get, self._ordered)):
             if generation.order and not generation.is_sealed and self._is_vacated(generation):
                 generation.is_sealed = True
-                self._custody.suspend(generation)
+                self._registers.suspend(generation)
                 self._mending[generation.number] = None
                 for neighbour in generation.listeners():
                     self._rebinding.suspend(generation, neighbour)
@@ -65,14 +65,16 @@ class Outages:
             if generation.is_sealed and has_all_answers and not generation.is_empty:
                 generation.is_empty = self._closing.changed = True
         for number in list(self._mending):
-            if (mending := self._generations.get(number)) is None or self._custody.has_mended(mending):
+            if (mending := self._generations.get(number)) is None or self._registers.has_mended(mending):
                 del self._mending[number]
                 if mending and mending.is_mending:
                     mending.is_mending, self._closing.changed = False, True
 
     def _is_vacated(self, generation: NodeGeneration) -> bool:
         is_idle = all(each.closed or each.is_vacated or each.entry.watched for each in generation.vertices)
-        return generation.awake and is_idle and not generation.buffered and self._custody.may_seal(generation)
+        return (
+            generation.awake and is_idle and not generation.buffered and self._registers.may_seal(generation)
+        )
 
     def _return_to(self, generation: NodeGeneration) -> None:
         """Recalls all its lost neighbours afresh, since it may have ignored their recalls."""
@@ -81,4 +83,4 @@ class Outages:
             if recovery in (Recovery.RECALLED, Recovery.AWAY):
                 generation.recovering[neighbour] = Recovery.DOWN
         self._rebinding.recall(generation)
-        self._custody.resume(generation)
+        self._registers.resume(generation)

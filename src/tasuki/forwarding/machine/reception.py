@@ -46,7 +46,7 @@ class Reception(Lifecycle):
         elif message.generation in self._offered[neighbour]:
             self._offered[neighbour][message.generation].append(message)
         else:
-            self._custody.receive(neighbour, message)
+            self._registers.receive(neighbour, message)
 
     def _receive_for_generation(self, neighbour: str, message: EdgeMessage) -> None:
         if isinstance(message, Rebind) and message.generation in self._rebinding.void_promises[neighbour]:

@@ -4,10 +4,10 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.custody import Custody, RegisterCopies
 from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
+from tasuki.forwarding.machine.registers import NodeRegisters, RegisterCopies
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.messages import (
     Commit,
@@ -33,12 +33,14 @@ class Invited:
 class Sessions(Inspection):
     """The part of `NodeMachine` that the links drive."""
 
-    def __init__(self, name: str, traffic: NodeTraffic, copies: RegisterCopies, custody: Custody) -> None:
-        super().__init__(name, traffic, copies, custody)
+    def __init__(
+        self, name: str, traffic: NodeTraffic, copies: RegisterCopies, registers: NodeRegisters
+    ) -> None:
+        super().__init__(name, traffic, copies, registers)
         self._committed: dict[str, Commit] = {}
         # By neighbour, the generations that it has bound before this node, with their messages since.
         self._offered: defaultdict[str, dict[int, list[StreamMessage]]] = defaultdict(dict)
-        self._closing = Closing(self._traffic, self._custody)
+        self._closing = Closing(self._traffic, self._registers)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
@@ -77,13 +79,13 @@ class Sessions(Inspection):
         self._awaited = None
         self._traffic.groups.take_backups(neighbour, self._traffic.vertices)
         self._closing.examine(self._closing.behind_packets)
-        self._custody.end_session(neighbour)
+        self._registers.end_session(neighbour)
 
     def retry(self, elapsed_s: float = RETRY_S) -> None:
         """Asks lost neighbours to come back. To be called a few times a second while `needs_retry`."""
         for generation in self._generations.values():
             self._rebinding.recall(generation)
-        self._custody.retry()
+        self._registers.retry()
         self._probes.ping()
         self._traffic.buffer.age(elapsed_s)
         if self._traffic.ports.strays.are_ageing:
@@ -93,7 +95,7 @@ class Sessions(Inspection):
     @property
     def needs_retry(self) -> bool:
         has_ageing_packets = self._traffic.ports.strays.are_ageing or self._traffic.buffer.has_packets
-        return self._needs_retry or has_ageing_packets or self._custody.needs_retry
+        return self._needs_retry or has_ageing_packets or self._registers.needs_retry
 
     @property
     def awaited(self) -> frozenset[str]:

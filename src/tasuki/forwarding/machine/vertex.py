@@ -77,7 +77,7 @@ class GateLot:
 
 @dataclass(eq=False, slots=True)
 class Gate:
-    """Where the packets of a holder's `runs` wait for a receipt. See `custody/gates.py`.
+    """Where the packets of a holder's `runs` wait for a receipt. See `registers/gates.py`.
 
     `bytes_per_s` is the speed of the slowest link to the follower, and `lag_ticks` how long receipts have
     lately taken.
@@ -190,7 +190,7 @@ class Vertex:
         self.moving: frozenset[int] = _NONE
         self.displaced: frozenset[int] = _NONE
         self.is_leaving = self.is_vacated = self.was_vacated = False
-        self.has_to_leave = self.is_aside = self.keeps_its_turn = False  # See `custody/switchover.py`.
+        self.has_to_leave = self.is_aside = self.keeps_its_turn = False  # See `registers/switchover.py`.
         self.leave_serial = 0
         self.vacated_by: frozenset[str] = _NONE
         self.is_passed = entry.is_passed

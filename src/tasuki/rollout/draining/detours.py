@@ -12,7 +12,8 @@ from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.lifecycle import Cause
 from tasuki.rollout.model.room import lasting_entries
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import buffering, custody, standbys
+from tasuki.rollout.registers import handovers, standbys
+from tasuki.rollout.routing import buffering
 from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
 from tasuki.rollout.routing.relocations import nodes_with_long_waits
 from tasuki.rollout.routing.router import Router, unreserved_entries
@@ -132,7 +133,7 @@ def _detour(
         return reasons
     if current and not allow_drops and (reasons := needless_harm(trial, current, after)):
         return reasons
-    if reasons := custody.pinned_by(trial, current, after, switches):
+    if reasons := handovers.pinned_by(trial, current, after, switches):
         return reasons
     if reasons := standbys.lost_standbys(trial, before.routing, after.routing, switches):
         return reasons

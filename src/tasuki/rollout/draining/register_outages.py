@@ -2,7 +2,7 @@
 
 A register's *switches* are its two holders, its arbiter, and the relays of its two streams. One of them may
 be out at a time, if two members stay joined that no one failure can take together. Each write is then still
-on two members before it is shown. The nodes' part is in `forwarding/machine/custody/switchover.py`.
+on two members before it is shown. The nodes' part is in `forwarding/machine/registers/switchover.py`.
 """
 
 from collections.abc import Set

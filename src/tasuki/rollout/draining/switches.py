@@ -16,7 +16,8 @@ from tasuki.rollout.hardware import departures, restarts
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
-from tasuki.rollout.routing import custody, rest, riding_out, spares
+from tasuki.rollout.registers import keeping
+from tasuki.rollout.routing import rest, riding_out, spares
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
@@ -89,8 +90,8 @@ def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:
     """Say why a switch in reach would not become empty, however long it drained."""
     return (
         held_by_failing_writes(situation, switch)
-        or custody.held_for_silent_holders(situation, switch)
-        or custody.held_for_want_of_an_owner(situation, switch)
+        or keeping.held_for_silent_holders(situation, switch)
+        or keeping.held_for_want_of_an_owner(situation, switch)
     )
 
 
@@ -200,7 +201,7 @@ def _has_kept_cells(situation: Situation, switch: str) -> bool:
     is_a_member = any(
         each is state.current(each.deployment) for each in filter(None, map(state.generations.get, rode_out))
     )
-    return is_a_member or (bool(rode_out) and custody.is_keeper(situation, switch))
+    return is_a_member or (bool(rode_out) and keeping.is_keeper(situation, switch))
 
 
 def _end_loading(situation: Situation, switch: str) -> None:

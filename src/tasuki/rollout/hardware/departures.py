@@ -17,7 +17,8 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import custody, generations, riding_out
+from tasuki.rollout.registers import keeping, quorums
+from tasuki.rollout.routing import generations, riding_out
 from tasuki.rollout.routing.flips import has_lost_a_part
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
@@ -86,14 +87,14 @@ def _held_by_registers(situation: Situation, node: str, departure: Departure) ->
     """
     what = f"{node} to hand its registers over"
     keeps_its_disk = departure in (Departure.REPROGRAMMING, Departure.RESTART)
-    is_keeper = custody.is_keeper(situation, node, keeps_its_disk=keeps_its_disk)
+    is_keeper = keeping.is_keeper(situation, node, keeps_its_disk=keeps_its_disk)
     if node in situation.fabric.switches:
         return Wait(what) if is_keeper else None
     resting = _resting_on(situation, node)
     if not (resting or is_keeper):
         return None
-    reasons = custody.held_for_silent_holders(situation, node)
-    reasons = reasons or custody.held_for_want_of_an_owner(situation, node)
+    reasons = keeping.held_for_silent_holders(situation, node)
+    reasons = reasons or keeping.held_for_want_of_an_owner(situation, node)
     return Wait(what, reasons or _lacking_relief(situation, node, resting))
 
 
@@ -110,7 +111,7 @@ def _resting_on(situation: Situation, rack: str) -> dict[str, Generation]:
         )
         if generation.stage is Stage.PENDING or generation is state.current(generation.deployment)
         for register, standby in generation.routing.cells_only.items()
-        if standby == rack and (custody.is_the_tenants(register) or rack not in generation.misplaced_racks)
+        if standby == rack and (quorums.is_the_tenants(register) or rack not in generation.misplaced_racks)
     }
 
 

@@ -20,7 +20,7 @@ from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MOVE, HomeRecord, NodeMove, Topology
 from tasuki.rollout.model.state import Maintenance, State
-from tasuki.rollout.routing import standbys
+from tasuki.rollout.registers import standbys
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent

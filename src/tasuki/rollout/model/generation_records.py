@@ -102,7 +102,7 @@ class Generation:
     borrows_from: frozenset[int] = frozenset()
     """The releases whose reserved room this detour uses. They do not need the room before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
-    """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
+    """The earlier holders of each register that its own have not confirmed. See `keeping.py`."""
     is_withheld: bool = False
     """Its split is known to be wrong, so its ports drop all that comes."""
     fenced: frozenset[str] = frozenset()
@@ -217,7 +217,7 @@ class Generations(IndexedTable[int, Generation]):
 
 
 def as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
-    """Yield the replica sets that have a register in custody, with no member newly written off."""
+    """Yield the replica sets that keep a register, with no member newly written off."""
     holders = generation.routing.holders.get(register) if generation else None
     if generation and holders:
         arbiter = generation.routing.arbiters.get(register)

@@ -66,7 +66,7 @@ class NodeRecord:
     on_disk: frozenset[int] = frozenset()
     """The generations whose registers it had a part in before this boot, or before a restore.
 
-    It has those copies on its disk, so they outlast a reprogramming: see `routing/custody.py`.
+    It has those copies on its disk, so they outlast a reprogramming: see `registers/keeping.py`.
     """
     rode_out: frozenset[int] = frozenset()
     """The generations whose cells or votes it has kept through its last reprogramming."""

@@ -18,7 +18,7 @@ from tasuki.rollout.model.generation_records import as_stored
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
-from tasuki.rollout.routing.custody import is_the_tenants
+from tasuki.rollout.registers.quorums import is_the_tenants
 from tasuki.rollout.routing.generations import empty_generation
 from tasuki.rollout.view.situation import Situation
 

@@ -6,7 +6,7 @@ switch reports its final counters. The planner goes on repairing meanwhile. Buff
 any other time, but those routes are ended in the save that commits them, and so let no new packet in.
 
 The holders of the registers become the keepers of the empty generation, and are let go once the cells are
-stored. What could not be stored stays in their custody. So it is handed over if they are still there at the
+stored. What could not be stored stays on those keepers. So it is handed over if they are still there at the
 start. They have it on their disks if they were restarted meanwhile.
 
 Each deployment later starts again with the release that served, from its saved cells. That happens when the
@@ -29,7 +29,8 @@ from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import PlannedStop, State
 from tasuki.rollout.model.totals import owner_of
-from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.registers import keeping, quorums, stored_cells
+from tasuki.rollout.routing import generations
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.view.situation import Situation
@@ -163,7 +164,7 @@ def _save_registers(now: Callable[[], Situation]) -> Procedure[tuple[bool, set[s
 
 
 def _keepers_in_reach(situation: Situation, empty: Generation, register: str) -> tuple[str, ...]:
-    sets = custody.replica_sets(situation, empty, register)
+    sets = quorums.replica_sets(situation, empty, register)
     return tuple(filter(situation.up, dict.fromkeys(switch for each in sets for switch in each.members)))
 
 
@@ -189,12 +190,12 @@ def _save_cells(situation: Situation, number: int, found: Mapping[str, CellsRead
     whole = []
     for register in empty.keepers.keys() & found.keys():
         answered = found[register].answered
-        has_all = answered.issuperset(custody.with_latest_writes(situation, empty, register))
+        has_all = answered.issuperset(quorums.with_latest_writes(situation, empty, register))
         is_whole = has_all and not found[register].may_change
-        custody.save_unless_older(state, register, found[register])
+        stored_cells.save_unless_older(state, register, found[register])
         if is_whole:
             whole.append(register)
-    custody.leave_to_the_store(situation, empty, whole)
+    keeping.leave_to_the_store(situation, empty, whole)
 
 
 def _save_counts(given: Situation) -> State:
@@ -270,7 +271,7 @@ def _unsaved(situation: Situation, deployment: Deployment, too_large: Collection
     state, unsaved = situation.state, []
     if empty := state.current(deployment.id):
         for register in sorted(empty.keepers):
-            switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
+            switches = ", ".join(sorted(quorums.with_latest_writes(situation, empty, register)))
             why = " (the store has no room for it)" if register in too_large else ""
             unsaved.append(f"the register {register} on {switches}{why}")
     unsaved += (

@@ -30,7 +30,7 @@ from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.model.totals import owner_of
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import quorums
 from tasuki.rollout.routing.relocations import relocations
 from tasuki.rollout.routing.turns import turns
 from tasuki.rollout.view.giving_up import in_service_on_return, is_gone
@@ -501,7 +501,7 @@ class _Outlook:
         for segment in release.chain.segments:
             for register in (each.id for each in segment.registers if each.id not in routing.holders):
                 current = situation.state.current(owner_of(segment.id))
-                self._keepers += custody.needed(situation, current, register)
+                self._keepers += quorums.needed(situation, current, register)
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)

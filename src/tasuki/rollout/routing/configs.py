@@ -15,8 +15,9 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import unheard_transfers
+from tasuki.rollout.registers.keeping import keepers_of, kept_on_disk
+from tasuki.rollout.registers.stored_cells import may_need_stored_cells
 from tasuki.rollout.routing.buffering import has_register_ahead
-from tasuki.rollout.routing.custody import keepers_of, kept_on_disk, may_need_stored_cells
 from tasuki.rollout.routing.relocations import relocating_entries
 
 

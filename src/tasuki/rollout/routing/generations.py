@@ -20,7 +20,8 @@ from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.model.vni_transfers import unheard_transfers
-from tasuki.rollout.routing import buffering, custody, early_routes, ended_routes, rest, riding_out
+from tasuki.rollout.registers import handovers, keeping
+from tasuki.rollout.routing import buffering, early_routes, ended_routes, rest, riding_out
 from tasuki.rollout.routing.flips import can_wait_for_an_outage, is_a_repair, would_abandon_packets
 from tasuki.rollout.routing.harms import NO_ROUTES
 from tasuki.rollout.routing.phases import note_moments
@@ -36,7 +37,7 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     for generation in state.generations_of(deployment.id):
         accounts.book_lost_writes(situation, generation)
     if serving := state.current(deployment.id):
-        custody.release_keepers(situation, serving)
+        keeping.release_keepers(situation, serving)
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
             del state.generations[pending.number]
@@ -76,7 +77,7 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         return True
     if buffering.would_drop(situation, pending) and rest.what_is_back(situation, pending):
         return True  # The packets may have a path by now.
-    if custody.is_outdated(situation, state.current(deployment.id), pending):
+    if handovers.is_outdated(situation, state.current(deployment.id), pending):
         return True
     is_awaiting_code = pending.awaits_machine_code and not _is_ready(situation, pending)
     if is_awaiting_code and is_a_repair(situation, deployment, release):  # A failure has come meanwhile.
@@ -117,14 +118,14 @@ def _is_catching_up(situation: Situation, deployment: Deployment, pending: Gener
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
     if pending.release is not None:
         situation.change_run_state(deployment, RunCause.ROUTED)
-    custody.pass_on(
+    keeping.pass_on(
         situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
     )
     moment = last_counts.latest_moment(situation) if pending.invited else None
     situation.update_generation(pending, stage=Stage.COMMITTED, committed_after=moment)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)
-    forget_saved_cells(situation.state, deployment, keeping=_declared_registers(situation, pending))
+    forget_saved_cells(situation.state, deployment, spared=_declared_registers(situation, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
         outages_end_s = (
@@ -148,7 +149,7 @@ def end_routes(situation: Situation, deployment: Deployment) -> None:
     if current and current.release is not None:
         empty = empty_successor(situation, current)
         state.generations[empty.number] = empty
-        custody.pass_on(situation, current, empty, state.release(current.release))
+        keeping.pass_on(situation, current, empty, state.release(current.release))
 
 
 def empty_successor(situation: Situation, current: Generation) -> Generation:
@@ -169,10 +170,10 @@ def empty_generation(situation: Situation, deployment: str) -> Generation:
     return Generation(number, deployment, None, NO_ROUTES, {}, (), frozenset(), now_s, Stage.COMMITTED)
 
 
-def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collection[str] = ()) -> None:
+def forget_saved_cells(state: State, deployment: Deployment, *, spared: Collection[str] = ()) -> None:
     """Drop the stored cells that a deployment has no more use for. The others stay for a recovery."""
     for register in list(state.saved_cells):
-        if owner_of(register) == deployment.id and register not in keeping:
+        if owner_of(register) == deployment.id and register not in spared:
             del state.saved_cells[register]
 
 

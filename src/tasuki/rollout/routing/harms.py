@@ -73,7 +73,7 @@ def unrouted_hand_overs(routing: Routing) -> tuple[Reason, ...]:
 def are_hand_overs_moot(situation: Situation, current: Generation | None) -> bool:
     """Say whether dead links leave no flow a path, so that nothing should wait for a hand-over with no route.
 
-    New routes give a register an owner only if enough holders can hand it over: see `custody.left_behind`.
+    New routes give a register an owner only if enough holders can hand it over: see `handovers.left_behind`.
     Otherwise its holders become its keepers, and hand the cells over once the links are back.
     """
     if current is None or current.routing.routes or current.waits:

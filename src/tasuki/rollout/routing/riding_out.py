@@ -21,7 +21,7 @@ from tasuki.forwarding import Run
 from tasuki.rollout.model.generation_records import Absence, Generation, Ride, Stage
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import wanted_when_empty
-from tasuki.rollout.routing import standbys
+from tasuki.rollout.registers import standbys
 from tasuki.rollout.view.situation import Situation
 
 

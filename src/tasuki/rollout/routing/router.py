@@ -21,7 +21,8 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import charge_for, charges_of, lasting_entries
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.model.sums import others_of, still_fits
-from tasuki.rollout.routing import buffering, custody, drain_plan, early_routes, rest, schedule, standbys
+from tasuki.rollout.registers import handovers, keeping, standbys
+from tasuki.rollout.routing import buffering, drain_plan, early_routes, rest, schedule, usable_copies
 from tasuki.rollout.routing.flips import counted_on, is_a_repair, release_to_run
 from tasuki.rollout.routing.harms import (
     NO_ROUTES,
@@ -242,7 +243,7 @@ class Router:
             gone_endpoints=frozenset(rack for rack in invited if is_gone(situation, rack)),
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
-            keepers=custody.keepers_for(situation, state.current(deployment.id), release),
+            keepers=keeping.keepers_for(situation, state.current(deployment.id), release),
             misplaced_racks=standbys.misplaced_racks(situation, release, routing, avoided),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
             loading=counted_on(situation, deployment, release) & release.switches.union(routing.entries),
@@ -277,16 +278,16 @@ class Router:
         """
         current = situation.state.current(job.deployment)
         routing = yield from self._route(situation, job)
-        while cut_off := custody.left_behind(situation, current, routing):
+        while cut_off := handovers.left_behind(situation, current, routing):
             unrouted = unrouted_hand_overs(routing)
             job = replace(
-                job, hosts=custody.hosts_with_the_cells(situation, current, release, job.hosts, cut_off)
+                job, hosts=handovers.hosts_with_the_cells(situation, current, release, job.hosts, cut_off)
             )
             routing = yield from self._route(situation, job)
             routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
         needs_standbys = job.spare_sram and release.chain.service.copies > 1
-        if needs_standbys and (awaited := custody.awaited_standbys(situation, current, routing)):
-            why = custody.lacking_a_standby(routing, awaited)
+        if needs_standbys and (awaited := handovers.awaited_standbys(situation, current, routing)):
+            why = handovers.lacking_a_standby(routing, awaited)
             rows = zip(release.chain.segments, job.hosts, strict=True)
             hosts = tuple(() if any(r.id in awaited for r in each.registers) else row for each, row in rows)
             routing = yield from self._route_with_cells(situation, release, replace(job, hosts=hosts))
@@ -340,7 +341,7 @@ def _may_outlast(
     current = situation.state.current(deployment.id)
     return not (
         harm(NO_ROUTES, new.routing)
-        or custody.pinned_by(situation, current, new, leaving)
+        or handovers.pinned_by(situation, current, new, leaving)
         or standbys.lost_standbys(situation, current.routing if current else NO_ROUTES, new.routing, leaving)
         or unreserved_entries(situation, deployment, release, new.routing)
     )
@@ -366,10 +367,10 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
     return RouteJob(
         deployment=deployment.id,
         chain=release.chain,
-        hosts=custody.usable_hosts(situation, current, release, back),
+        hosts=usable_copies.usable_hosts(situation, current, release, back),
         primary=release.routes_without(outage.nodes | outage.draining),
         outage=replace(outage, nodes=outage.nodes - situation.silent_endpoints()),
-        holders=custody.sources(situation, current, release),
+        holders=handovers.sources(situation, current, release),
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,

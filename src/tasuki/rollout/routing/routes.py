@@ -17,7 +17,8 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import note_owner
-from tasuki.rollout.routing import buffering, custody, drain_plan, rest, riding_out, schedule, standbys
+from tasuki.rollout.registers import standbys
+from tasuki.rollout.routing import buffering, drain_plan, rest, riding_out, schedule, usable_copies
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
 from tasuki.rollout.routing.needs import Need
@@ -73,7 +74,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
 
 def _has_other_hosts(situation: Situation, current: Generation, release: Release) -> bool:
     """Copies do not count whose outage it rides out, or that its next routes would keep off for a drain."""
-    hosts = custody.usable_hosts(situation, current, release)
+    hosts = usable_copies.usable_hosts(situation, current, release)
     if hosts == current.hosts:
         return False
     away = drain_plan.to_keep_off(situation, current.deployment, release).union(current.absences)

@@ -3,11 +3,11 @@
 Silence is never taken for death, and a machine without power has no supervisor to report a death. So the
 operator says it, by draining with `allow_drops` switches that are down. Each such switch is `said_off`, and
 once it has been silent for a minute it is `given_up`. The declaration covers that one silence: it ends for a
-switch that answers. A request with `keep_registers` gives up no node while a register is in its custody,
+switch that answers. A request with `keep_registers` gives up no node while it keeps a register,
 since any other member may yet crash.
 
 The declaration may be wrong. So whatever relies on it first **fences** the node in each generation that it
-has: see `generations.py` and `custody.py`. A fenced switch that returns drops those routes, with the packets
+has: see `generations.py` and `keeping.py`. A fenced switch that returns drops those routes, with the packets
 in them.
 """
 

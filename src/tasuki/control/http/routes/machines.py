@@ -20,7 +20,7 @@ from tasuki.fabric import Fabric
 from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware import departures, machines, moves, outages
 from tasuki.rollout.model.records import NodeMove
-from tasuki.rollout.routing.stakes import registers_at_stake
+from tasuki.rollout.registers.stakes import registers_at_stake
 from tasuki.software import THIS_SOFTWARE, SoftwareVersion
 
 _ALIVE_FOR_S = 10.0

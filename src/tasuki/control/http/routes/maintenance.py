@@ -13,7 +13,7 @@ from tasuki.control.http.access import Context, OperatorRoute, hold_until
 from tasuki.errors import ConflictError
 from tasuki.rollout import Situation, State, reconciler
 from tasuki.rollout.operations.trial import ChangeVerdict
-from tasuki.rollout.routing.stakes import registers_at_stake
+from tasuki.rollout.registers.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent, repeats
 
 router = APIRouter(prefix="/v1/maintenance", tags=["maintenance"], route_class=OperatorRoute)

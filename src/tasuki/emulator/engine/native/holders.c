@@ -1,4 +1,4 @@
-/* A holder in its steady state. It does what `Holder`, `NodeCopy` and `Gates` of tasuki.forwarding.machine.custody do.
+/* A holder in its steady state. It does what `Holder`, `NodeCopy` and `Gates` of tasuki.forwarding.machine.registers do.
  *
  * No message is parsed. A holder knows the usual next message but for its cells and marks, so it builds that
  * message and compares. Anything else goes to Python.
@@ -130,7 +130,7 @@ bool take_writes(Datapath *self, Holder *holder, Frame updates) {
 
 /* The holder that runs packets */
 
-/* As in tasuki.forwarding.machine.custody.gates. */
+/* As in tasuki.forwarding.machine.registers.gates. */
 enum { LEAST_LAG_TICKS = 2, MOST_LAG_TICKS = 60 };
 
 static Outlet *gate_of(Datapath *self, Holder *holder) {

@@ -1,4 +1,4 @@
-/* The steady state of registers: writes, receipts and gates. tasuki.forwarding.machine.custody.offload says
+/* The steady state of registers: writes, receipts and gates. tasuki.forwarding.machine.registers.offload says
  * what may be served here, and why that is right. Nothing here changes a role, a term or a route.
  *
  *   streams.c           finds whom a frame is for, and passes a relay's frames on

@@ -1,4 +1,6 @@
-"""A node's write-ahead log of registers, on its disk. `forwarding/machine/custody/log.py` says what is in it.
+"""A node's write-ahead log of registers, on its disk.
+
+`forwarding/machine/registers/log.py` says what is in it.
 
 ```
 core    when the log is moved, synced and compacted: start here

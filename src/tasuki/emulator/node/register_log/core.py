@@ -25,7 +25,7 @@ from tasuki.emulator.engine import append_to_ring, read_ring, take_from_ring, to
 from tasuki.emulator.node.register_log import files
 from tasuki.emulator.node.register_log.files import LogFile
 from tasuki.forwarding import NodeMachine
-from tasuki.forwarding.machine.custody.log import Checkpoint, Record
+from tasuki.forwarding.machine.registers.log import Checkpoint, Record
 
 _MOVE_EVERY_S = _SYNC_AFTER_S = 0.5
 _SOONER_WHEN_BUSY = 4

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 import zstandard
 
-from tasuki.forwarding.machine.custody.log import Checkpoint, Membership, SavedCopy
+from tasuki.forwarding.machine.registers.log import Checkpoint, Membership, SavedCopy
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import Stamp, Standing

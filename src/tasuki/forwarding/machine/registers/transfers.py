@@ -15,8 +15,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from tasuki.forwarding.entries import Export, Import, Purpose
-from tasuki.forwarding.machine.custody.copies import NodeCopy, apply_together
-from tasuki.forwarding.machine.custody.relays import Station
+from tasuki.forwarding.machine.registers.copies import NodeCopy, apply_together
+from tasuki.forwarding.machine.registers.relays import Station
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Broken, CellsUpdate, CellWrites, Pair, StampOffer, Status

@@ -8,7 +8,8 @@ from msgspec import structs
 
 from tasuki.forwarding.entries import Register
 from tasuki.forwarding.fast_path import SteadyCopy
-from tasuki.forwarding.machine.custody.log import (
+from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.registers.log import (
     NO_LOG,
     Checkpoint,
     Membership,
@@ -16,8 +17,7 @@ from tasuki.forwarding.machine.custody.log import (
     SavedCopy,
     WriteAheadLog,
 )
-from tasuki.forwarding.machine.custody.orders import Orders
-from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.registers.orders import Orders
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import CellsUpdate
 from tasuki.forwarding.pages import Page

@@ -14,7 +14,7 @@ from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.counters import last_known
 from tasuki.rollout.model.totals import add_to_totals
 from tasuki.rollout.operations import restoring
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import keeping
 from tasuki.rollout.wishes import intent
 from tasuki.store import Backup
 from tests.rollout.scenario import Scenario, small_clos
@@ -431,7 +431,7 @@ def test_the_leaders_work_grows_only_in_proportion_to_the_registers_that_are_dec
     key = next(key for key, each in situation.state.releases.items() if each is release)
     situation.state.releases[key] = replace(release, build=replace(release.build, unused_registers=unused))
     with counted_steps() as steps:
-        custody.release_keepers(situation, replace(current, keepers={each.id: () for each in unused}))
+        keeping.release_keepers(situation, replace(current, keepers={each.id: () for each in unused}))
     assert len(steps) < 200 * count
 
 

@@ -11,8 +11,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
-from tasuki.forwarding.machine.custody.copies import NodeCopy, apply_together, have_one_user, log_of
-from tasuki.forwarding.machine.custody.relays import StreamRelay
+from tasuki.forwarding.machine.registers.copies import NodeCopy, apply_together, have_one_user, log_of
+from tasuki.forwarding.machine.registers.relays import StreamRelay
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Broken, CellsReceipt, CellWrites, Grant, Pair, Status, StreamMessage

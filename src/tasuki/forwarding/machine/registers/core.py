@@ -12,15 +12,15 @@ import msgspec
 
 from tasuki.forwarding.entries import Arbiter, Export, Import, Purpose, Run
 from tasuki.forwarding.fast_path import FastPath
-from tasuki.forwarding.machine.custody.copies import RegisterCopies, TrackedCells, have_one_user
-from tasuki.forwarding.machine.custody.gates import Gates
-from tasuki.forwarding.machine.custody.holder import Holder, HolderRole
-from tasuki.forwarding.machine.custody.offload import Offload
-from tasuki.forwarding.machine.custody.relays import Address, StreamRelay
-from tasuki.forwarding.machine.custody.switchover import Quiesce
-from tasuki.forwarding.machine.custody.transfers import End, Transfers
-from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.registers.copies import RegisterCopies, TrackedCells, have_one_user
+from tasuki.forwarding.machine.registers.gates import Gates
+from tasuki.forwarding.machine.registers.holder import Holder, HolderRole
+from tasuki.forwarding.machine.registers.offload import Offload
+from tasuki.forwarding.machine.registers.relays import Address, StreamRelay
+from tasuki.forwarding.machine.registers.switchover import Quiesce
+from tasuki.forwarding.machine.registers.transfers import End, Transfers
+from tasuki.forwarding.machine.registers.voter import Voter
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import (
@@ -48,7 +48,7 @@ class _GenerationShare:
     stations: dict[Address, End | StreamRelay] = field(default_factory=dict)
 
 
-class Custody:
+class NodeRegisters:
     def __init__(self, traffic: NodeTraffic, copies: RegisterCopies, fast_path: FastPath | None) -> None:
         self.offload = Offload(traffic, fast_path)
         self._stirred: dict[Vertex, None] = {}

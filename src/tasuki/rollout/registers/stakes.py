@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from tasuki.fabric import Reason
-from tasuki.rollout.routing import custody
+from tasuki.rollout.registers import quorums
 from tasuki.rollout.view.giving_up import said_off
 from tasuki.rollout.view.situation import Situation, in_words
 
@@ -17,7 +17,7 @@ def registers_at_stake(situation: Situation, switches: Collection[str]) -> tuple
     newly_gone, reasons = gone - _with_their_racks(situation, earlier), []
     for current in filter(None, map(state.current, state.deployments if newly_gone else ())):
         for register in sorted({*current.routing.holders, *current.keepers}):
-            if nodes := custody.irreplaceable(situation, current, register, gone) & newly_gone:
+            if nodes := quorums.irreplaceable(situation, current, register, gone) & newly_gone:
                 deployment, name = state.deployments[current.deployment].name, register.partition(":")[2]
                 message = f"Without {in_words(nodes)}, the register {name} of {deployment} may lose writes."
                 reasons.append(

@@ -17,9 +17,9 @@ its first packet.
 from collections import defaultdict
 
 from tasuki.forwarding.fast_path import FastPath
-from tasuki.forwarding.machine.custody.holder import Holder
-from tasuki.forwarding.machine.custody.relays import StreamRelay
-from tasuki.forwarding.machine.custody.voter import Voter
+from tasuki.forwarding.machine.registers.holder import Holder
+from tasuki.forwarding.machine.registers.relays import StreamRelay
+from tasuki.forwarding.machine.registers.voter import Voter
 from tasuki.forwarding.machine.traffic import NodeTraffic
 
 

@@ -1,6 +1,6 @@
 """Make before break: no change leaves a register's owner without a standby, or needlessly without an arbiter.
 
-The routes that avoid a switch give each register another standby, and `custody.py` keeps the old one until
+The routes that avoid a switch give each register another standby, and `keeping.py` keeps the old one until
 the new one has the cells. Where no other copy of the segment will do, the new standby keeps only the cells.
 This module finds the room for those, and for arbiters' cells: see `place/routes/sram.py`.
 
@@ -23,7 +23,7 @@ from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import cached_while_alive, inverted, known_while, mapped
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing.custody import is_the_tenants
+from tasuki.rollout.registers.quorums import is_the_tenants
 from tasuki.rollout.view.giving_up import is_going
 from tasuki.rollout.view.situation import Situation
 

@@ -24,12 +24,12 @@ from typing import cast
 
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder, Subscriber
-from tasuki.forwarding.machine.custody.copies import NodeCopy, advance_together, have_one_user, log_of
-from tasuki.forwarding.machine.custody.gates import Gates
-from tasuki.forwarding.machine.custody.switchover import Quiesce, Switchover
-from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
 from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.outbox import PacketBatch
+from tasuki.forwarding.machine.registers.copies import NodeCopy, advance_together, have_one_user, log_of
+from tasuki.forwarding.machine.registers.gates import Gates
+from tasuki.forwarding.machine.registers.switchover import Quiesce, Switchover
+from tasuki.forwarding.machine.registers.transfers import End, Reach, Transfers
 from tasuki.forwarding.machine.vertex import Duty, Gate, Vertex
 from tasuki.forwarding.messages import CellsReceipt, CellsUpdate, Pair
 from tasuki.forwarding.snapshots import OrderId
