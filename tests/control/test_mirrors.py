@@ -48,18 +48,18 @@ def test_a_mirror_follows_edits_and_keeps_the_records_that_they_leave_alone():
     )
 
 
-def test_a_mirror_can_go_back_from_a_trial_and_start_afresh_after_a_failed_job():
+def test_a_mirror_can_go_back_from_a_draft_and_start_afresh_after_a_failed_job():
     cluster = Scenario()
     link = Link(cluster)
     cluster.deploy("a", "x")
     cluster.deploy("b", "x")
-    trial = cluster.situation.draft()
-    del trial.state.generations[min(trial.state.generations)]
-    link.carry(trial)
+    draft = cluster.situation.draft()
+    del draft.state.generations[min(draft.state.generations)]
+    link.carry(draft)
     link.carry(cluster.situation)
-    link.sent.update_to(trial.outline())  # This one never arrives.
+    link.sent.update_to(draft.outline())  # This one never arrives.
     link.sent.forget()
-    link.carry(trial)
+    link.carry(draft)
 
 
 def test_a_mirror_knows_which_switches_are_down():

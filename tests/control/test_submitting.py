@@ -510,12 +510,12 @@ async def test_a_version_that_has_kept_settings_is_read_as_it_was_submitted(app)
     assert whole["entries"]["value_set_entries"]
 
 
-async def test_a_write_that_has_passed_its_trial_is_never_overtaken(app, monkeypatch):
+async def test_a_write_that_has_passed_its_dry_run_is_never_overtaken(app, monkeypatch):
     await app.put(PLAIN.keys())
     insert = [
         Update(Verb.INSERT, TableEntry("routes", (p4.Masked(1, 0xFF),), calls=(p4.Call("route", (7,)),)))
     ]
-    await app.leader.entries.write("app", insert, Write((), is_a_trial=True, claim="batch"), holds_always)
+    await app.leader.entries.write("app", insert, Write((), is_dry_run=True, claim="batch"), holds_always)
     hours = itertools.count(time.monotonic(), 3600)
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="an atomic batch"):
         patch.setattr(entries, "time", SimpleNamespace(monotonic=lambda: next(hours), time=time.time))

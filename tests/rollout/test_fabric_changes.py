@@ -10,12 +10,12 @@ from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, CallJob, RouteBatch, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.model.records import RESTART, ChangeStep, MachineRecord, unpack
-from tasuki.rollout.operations import deadlines, trial
-from tasuki.rollout.operations.trial import ChangeVerdict
+from tasuki.rollout.operations import deadlines, rehearsed_changes
+from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tasuki.rollout.registers import keeping
+from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.view.jobs import run_here
 from tasuki.rollout.wishes import intent
-from tasuki.rollout.wishes.walkthrough import Walkthrough
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
@@ -137,8 +137,8 @@ def test_a_rehearsal_leaves_traffic_on_a_drained_link_if_the_way_round_is_too_th
     """The traffic then still crosses the link's switches, so no move may count on reprogramming them."""
     present = with_a_thin_detour().situation
     asked = intent.request_maintenance(present, "m", (), "operator", allow_drops=False, links=[("e", "m")])
-    walkthrough = Walkthrough(changes.foreseen(replace(present, state=asked)), frozenset())
-    assert {reason.code for reason in walkthrough.harm_of_draining("m")} == {"link_capacity"}
+    at_rest = Rehearsal(changes.foreseen(replace(present, state=asked)), frozenset())
+    assert {reason.code for reason in at_rest.harm_of_draining("m")} == {"link_capacity"}
 
 
 def test_a_switch_that_the_same_change_leaves_as_the_only_way_cannot_get_another_model():
@@ -303,7 +303,7 @@ def test_a_failure_that_has_just_cut_a_deployment_off_gets_no_change_refused(clu
     decide = partial(
         changes.begin, wanted=wanted, author="operator", homes=homes, wait_of=deadlines.of_the_change
     )
-    trying = trial.try_and_commit(lambda: cluster.situation, None, decide, dry=True)
+    trying = rehearsed_changes.rehearse_and_commit(lambda: cluster.situation, None, decide, dry=True)
     assert not run_here(trying, cluster.network).reasons
 
 
@@ -338,17 +338,17 @@ def give_up_the_uplink_of_f(cluster: Refit, how: str) -> int:
 
 
 @pytest.mark.parametrize("how", ["drain", "retire"])
-@pytest.mark.parametrize("is_during_the_trial", [False, True])
-def test_a_link_is_not_given_up_if_a_paused_version_needs_it_to_go_live(how, is_during_the_trial):
+@pytest.mark.parametrize("is_during_the_rehearsal", [False, True])
+def test_a_link_is_not_given_up_if_a_paused_version_needs_it_to_go_live(how, is_during_the_rehearsal):
     cluster = with_tables_on_one_leaf_of_each_rack()
     cluster.change(intent.pause, "a", "tenant", paused=True)
     slow = SlowJobs(cluster, lambda job: isinstance(job, CallJob))
-    if is_during_the_trial:
+    if is_during_the_rehearsal:
         ticket = give_up_the_uplink_of_f(cluster, how)
         cluster.until(lambda: slow.held)
     assert cluster.submit("a", "y", blocks=9, copies=1) is None
     slow.finish()
-    if not is_during_the_trial:
+    if not is_during_the_rehearsal:
         ticket = give_up_the_uplink_of_f(cluster, how)
     leader = cluster.leader
     cluster.until(lambda: ticket in leader.answers)
@@ -432,7 +432,7 @@ def test_a_drain_is_blocked_if_a_change_that_is_starting_counts_on_its_switch(ne
 
 
 @pytest.mark.parametrize("need", ["traffic", "paused"])
-def test_a_change_is_refused_if_a_switch_that_it_counts_on_was_granted_during_its_trial(need):
+def test_a_change_is_refused_if_a_switch_that_it_counts_on_was_granted_during_its_rehearsal(need):
     cluster, wanted = needing_g_once_f_has_no_uplink(need)
     slow = SlowJobs(cluster, lambda job: isinstance(job, CallJob))
     leader, ticket = cluster.leader, cluster.apply(wanted)

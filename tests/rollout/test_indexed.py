@@ -12,7 +12,7 @@ from tasuki.rollout.model.sums import others_of
 
 
 def versions(rng, draw_record, count):
-    """Yields tables that are copies of any earlier one, as trials are. Some change in place afterwards."""
+    """Yields tables that are copies of any earlier one, as drafts are. Some change in place afterwards."""
     tables = [IndexedTable()]
     for _ in range(count):
         table = rng.choice(tables[-5:])

@@ -6,7 +6,7 @@ from tasuki.errors import UnavailableError
 from tasuki.fabric import Reason
 from tasuki.rollout import Receipt, SituationJob, hosts_of
 from tasuki.rollout.admitting.place_jobs import find_placement
-from tasuki.rollout.wishes.walkthrough import Obstacle
+from tasuki.rollout.model.obstacles import Obstacle
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import fail_jobs, kill_for_good
 from tests.rollout.test_full_links import fabric, with_a_thin_detour

@@ -1,7 +1,7 @@
 """In a large outage the planner's and the placers' time goes where it helps."""
 
 from tasuki.rollout import DEFAULT_POLICY
-from tasuki.rollout.background.wanted_moves import wanted_moves
+from tasuki.rollout.draining.wanted_moves import wanted_moves
 from tests.rollout.scenario import Scenario, small_clos
 
 

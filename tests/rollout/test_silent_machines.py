@@ -5,8 +5,8 @@ import pytest
 from tasuki.forwarding import PacketBatch
 from tasuki.rollout import AdminState, SituationJob, packet_counts
 from tasuki.rollout.counts.accounts import inside
-from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.hardware import outages
+from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing.relocations import relocations
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.wishes import intent

@@ -20,7 +20,7 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.admitting import candidates, place_jobs
 from tasuki.rollout.admitting.retries import Races
-from tasuki.rollout.draining.rehearsal import rehearse_drain
+from tasuki.rollout.rehearsing.rehearsal import rehearse_drain
 from tasuki.rollout.routing.router import route_job
 from tasuki.rollout.step_timing import StepTiming
 from tasuki.rollout.view.jobs import ForSlice

@@ -17,7 +17,7 @@ from tasuki.rollout import State, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines
 from tasuki.rollout.model.records import HomeRecord, unpack
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.operations.trial import ChangeVerdict
+from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.simulator import tenants

@@ -11,7 +11,7 @@ from tasuki.forwarding import Phase
 from tasuki.place import Occupancy
 from tasuki.rollout import AdminState, Deployment, reconciler
 from tasuki.rollout.admitting import fitting, place_jobs
-from tasuki.rollout.draining import rehearsal
+from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import harms, router, routes
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
@@ -116,7 +116,7 @@ def lets_a_drain_overload_links(patch):
 
 
 def acknowledges_without_a_rehearsal(patch):
-    patch.setattr(rehearsal.Walkthrough, "roll_out", lambda *args: iter(()))
+    patch.setattr(rehearsal.Rehearsal, "roll_out", lambda *args: iter(()))
 
 
 @pytest.mark.parametrize(

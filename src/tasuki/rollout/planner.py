@@ -8,10 +8,10 @@ from collections import defaultdict
 from functools import partial
 
 from tasuki.forwarding import NodeReport, Pipeline
-from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
 from tasuki.rollout.counts import accounts, counters, last_counts, losses, settlement
 from tasuki.rollout.draining import boarding, switches
 from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
+from tasuki.rollout.draining.wanted_moves import forget_what_is_unstuck
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts, stored_queues
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.indexed import differences
@@ -20,6 +20,7 @@ from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.room import releases_with_detours
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import deadlines, restoring, stopping
+from tasuki.rollout.rehearsing.at_rest import unfinished
 from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, pace, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.needs import Need
@@ -29,7 +30,6 @@ from tasuki.rollout.routing.sweeps import sweep
 from tasuki.rollout.view import clock, giving_up
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.walkthrough import unfinished
 
 
 def step(given: Situation) -> Procedure[State]:

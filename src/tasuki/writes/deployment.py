@@ -411,7 +411,7 @@ class DeploymentWrites:
         revision = log.revision_after(self.revision)
         try:
             rejections = yield from _apply_all(write, transaction, revision << ORDER_BITS)
-            if write.is_a_trial or (write.atomic and rejections):
+            if write.is_dry_run or (write.atomic and rejections):
                 yield from transaction.roll_back()
         except BaseException:
             self._abandoned = transaction  # To take it back may be long work, which is left to `open`.

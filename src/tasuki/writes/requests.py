@@ -28,7 +28,7 @@ class Repeatable:
 class Write:
     """A write, whose `updates` were checked against the latest schema.
 
-    A write that `is_a_trial` is validated, and changes nothing.
+    A write that `is_dry_run` is validated, and changes nothing.
 
     `places` has each update's place in its request, if that is not its index. `progress` goes in its receipt.
     """
@@ -40,9 +40,9 @@ class Write:
     progress: bytes = b""
     leaves_cells: bool = False
     """Its request goes on to set counters or registers."""
-    is_a_trial: bool = False
+    is_dry_run: bool = False
     claim: str = ""
-    """If a trial passes, other writes wait for the real write that has the same claim."""
+    """If a dry run passes, other writes wait for the real write that has the same claim."""
     where_reachable: bool = False
     """Its answer does not wait for ports that are cut off, and names them."""
 

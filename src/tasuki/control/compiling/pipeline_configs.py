@@ -211,9 +211,9 @@ def _without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Setti
     for added in (settings.rated_meters, *({name} for name in sorted(settings.rated_meters))):
         with contextlib.suppress(UnsupportedError):
             if not added <= named:
-                trial = Settings(rated_meters=named | added)
-                load_program(bytes(program), msgspec.json.encode(trial.as_file()))
-                named = trial.rated_meters
+                settings_to_try = Settings(rated_meters=named | added)
+                load_program(bytes(program), msgspec.json.encode(settings_to_try.as_file()))
+                named = settings_to_try.rated_meters
     return replace(settings, rated_meters=named)
 
 

@@ -448,7 +448,7 @@ async def _try_out(planner: WritePlanner, batch: WriteBatch, claim: str) -> None
         turned_on |= digests
     await _check_before(planner, batch)
     if not batch.has_failed:
-        await _write_entries(planner, batch, Write((), is_a_trial=True, claim=claim))
+        await _write_entries(planner, batch, Write((), is_dry_run=True, claim=claim))
 
 
 async def _check_before(planner: WritePlanner, batch: WriteBatch) -> None:

@@ -194,7 +194,7 @@ class Mirror:
         reports, self._policy = tables.pop(_REPORTS), update.policy or self._policy
         state = State(update.serial, **tables)
         if list(state.generations) != sorted(state.generations):
-            # A removed generation can reappear, if the last situation was a trial. Generations must be in
+            # A removed generation can reappear, if the last situation was a draft. Generations must be in
             # order of age.
             state.generations = type(state.generations)(sorted(state.generations.items()))
         self._state, self._reports = state, reports

@@ -143,9 +143,9 @@ class Workers:
     async def can_be_started(self) -> bool:
         """Say whether new workers can be had. If a start has failed, that takes another try."""
         if self._has_failed_to_start:
-            trial = Worker(self._context, _do_not_set_up)
-            with contextlib.closing(trial), contextlib.suppress(WorkerLostError):
-                await trial.run(os.getpid)
+            probe = Worker(self._context, _do_not_set_up)
+            with contextlib.closing(probe), contextlib.suppress(WorkerLostError):
+                await probe.run(os.getpid)
                 self._has_failed_to_start = False
         return not self._has_failed_to_start
 

@@ -544,13 +544,13 @@ class LiveEntries:
                     )
                     self._byte_rates.charge(payer, writes.written_bytes - bytes_before, time.monotonic())
                     self.give_up_claim(deployment.id, how.claim)
-                    if how.claim and how.is_a_trial and not written.rejections:
+                    if how.claim and how.is_dry_run and not written.rejections:
                         self._claims[deployment.id] = how.claim
                     break
         is_all_rejected = written.rejections and (
             how.atomic or len(written.rejections) == count_updates(updates)
         )
-        has_changed_nothing = how.is_a_trial or is_all_rejected
+        has_changed_nothing = how.is_dry_run or is_all_rejected
         live = 0 if has_changed_nothing else written.revision
         ports = await self._writing.wait(writes, live=live, where_reachable=how.where_reachable)
         return replace(written, unreachable_ports=ports) if ports else written

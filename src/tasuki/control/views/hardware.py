@@ -10,7 +10,7 @@ from tasuki.fabric.changes import Ends, difference
 from tasuki.rollout import AdminState, Situation
 from tasuki.rollout.hardware import changes, machines, outages
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.operations.trial import ChangeVerdict
+from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tasuki.rollout.view import giving_up
 
 _STOPPING_S = 5.0

@@ -23,15 +23,16 @@ from typing import NamedTuple
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
-from tasuki.rollout.draining import loading_first, rehearsal
-from tasuki.rollout.draining.rehearsal import Rehearsed
+from tasuki.rollout.admitting import loading_first
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.indexed import differences
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State
+from tasuki.rollout.rehearsing import rehearsal
+from tasuki.rollout.rehearsing.rehearsal import Rehearsed
 from tasuki.rollout.routing.schedule import Schedule
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.walkthrough import Obstacle
 
 Decide = Callable[[Situation], State | Refusal]
 """Gives the state in which one deployment has a new release, unless the gate rejects it."""

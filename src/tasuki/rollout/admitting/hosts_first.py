@@ -9,9 +9,9 @@ from functools import partial
 from tasuki.errors import TasukiError
 from tasuki.place import Chain, Placement, likely_copies
 from tasuki.place.transit import backbone
+from tasuki.rollout.admitting import loading_first
 from tasuki.rollout.admitting.place_jobs import place_job
 from tasuki.rollout.admitting.submissions import Subject
-from tasuki.rollout.draining import loading_first
 from tasuki.rollout.model.deployment_records import Build, Release
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker
 from tasuki.rollout.view.situation import Situation

@@ -16,13 +16,13 @@ from tasuki.fabric import Refusal
 from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_for_giving_way
 from tasuki.rollout.admitting.candidates import Candidates, try_out
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, until
 from tasuki.rollout.view.occupancies import occupancy_without
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
-from tasuki.rollout.wishes.walkthrough import Obstacle
 from tasuki.split import Limits
 
 Decide = Callable[[Build, Situation, Placement], State | Refusal]

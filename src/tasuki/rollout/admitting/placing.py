@@ -19,13 +19,13 @@ from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
 from tasuki.rollout.admitting.queue import Rank, SlotQueue
 from tasuki.rollout.admitting.retries import PlacementSearch, Races, SearchLog, UndrainableSwitches
 from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view import fullness
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.layouts import lay_out_again
-from tasuki.rollout.wishes.walkthrough import Obstacle
 
 Decide = Callable[[Situation, Placement], State | Refusal]
 

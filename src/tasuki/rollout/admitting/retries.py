@@ -9,9 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tasuki.place import Chain, Placement
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.view.jobs import Outcome, Procedure, until
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.walkthrough import Obstacle
 
 
 class Races:

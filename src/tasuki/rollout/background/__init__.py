@@ -1,1 +1,1 @@
-"""Moves and better splits that nobody asked for. Start at `upkeep.py`."""
+"""Carries out moves, and searches for better splits and routes. Start at `upkeep.py`."""

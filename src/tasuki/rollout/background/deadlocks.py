@@ -19,18 +19,18 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
-from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.draining.switches import reserve_detours
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.indexed import TableToken
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.model.state import State
+from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing.rest import is_stalled
 from tasuki.rollout.routing.schedule import Schedule, merged
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
-from tasuki.rollout.wishes.walkthrough import Obstacle
 
 _TAKES_ROOM = "It takes the room of a rollout that could not go on either."
 _GIVES_WAY = "It gives its room to another rollout, since neither could go on."

@@ -14,13 +14,13 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement, gate
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
-from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State
+from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.occupancies import occupancy_on
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.walkthrough import Obstacle
 
 
 def is_worth_trying(situation: Situation, deployment: Deployment, move: ReleaseMove) -> bool:

@@ -1,4 +1,4 @@
-"""Work that nobody asked for: copies moved away or apart, mended or better splits, and shorter routes.
+"""Work that no edit asked for: copies moved away or apart, mended or better splits, and shorter routes.
 
 Each is a new release of the version that is there, and is placed and rehearsed just as an edit is.
 """
@@ -18,11 +18,12 @@ from tasuki.rollout.admitting.making_room import RoomPlan
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.admitting.queue import Rank, SlotQueue
 from tasuki.rollout.admitting.submissions import subject_of
-from tasuki.rollout.background import deadlocks, displacing, spreading, trading
+from tasuki.rollout.background import deadlocks, spreading, trading
 from tasuki.rollout.background.compaction import Compaction, Sparse
 from tasuki.rollout.background.searches import Searches, gain
 from tasuki.rollout.background.shortening import Shortening, find_shorter, release_at_rest
-from tasuki.rollout.background.wanted_moves import (
+from tasuki.rollout.draining import displacing
+from tasuki.rollout.draining.wanted_moves import (
     down_switches,
     facts_of_a_move,
     is_called_off,

@@ -1,1 +1,1 @@
-"""Takes switches out of service and back, and proves beforehand that a rollout can finish."""
+"""Takes switches out of service and back, and says which copies must move off them."""

@@ -53,20 +53,20 @@ def riders(situation: Situation, switches: Collection[str]) -> Procedure[Riders]
     return found
 
 
-def board(trial: Situation, generation: Generation, switches: Collection[str], ways: OnBackups) -> None:
+def board(draft: Situation, generation: Generation, switches: Collection[str], ways: OnBackups) -> None:
     """Order these switches, which are being claimed, to leave one of the `riders`."""
     earlier = generation.ride or Ride({}, {}, frozenset())
-    order, absences = trial.state.next_serial(), dict(earlier.absences)
+    order, absences = draft.state.next_serial(), dict(earlier.absences)
     # A granted switch that has yet to return is still empty, and keeps its order.
     for switch in sorted(generation.routing.lasting.intersection(switches) - generation.granted):
         counting = {
-            each for each in trial.state.tallies[switch].counting if owner_of(each) == generation.deployment
+            each for each in draft.state.tallies[switch].counting if owner_of(each) == generation.deployment
         }
         counting.update(absences[switch].counting if switch in absences else ())
-        absences[switch] = Absence(order, trial.now_s, counting=tuple(sorted(counting)))
-    load = {link: max(mbps, earlier.load.get(link, 0.0)) for link, mbps in _load(trial, generation, ways)}
+        absences[switch] = Absence(order, draft.now_s, counting=tuple(sorted(counting)))
+    load = {link: max(mbps, earlier.load.get(link, 0.0)) for link, mbps in _load(draft, generation, ways)}
     ride = Ride(absences, {**earlier.load, **load}, earlier.carrying | ways.carrying)
-    trial.update_generation(generation, ride=ride)
+    draft.update_generation(generation, ride=ride)
 
 
 def _ways_without(

@@ -12,7 +12,7 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.draining import boarding, patience, rehearsal
+from tasuki.rollout.draining import boarding, patience
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
 from tasuki.rollout.draining.necessities import needs_by_switch, without_prospect
@@ -31,6 +31,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, unsettled_deployments
 from tasuki.rollout.model.room import wanted_segments, wanting
 from tasuki.rollout.model.state import NodeRecord, State
+from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import pace, rest
 from tasuki.rollout.routing.flips import lent_releases
 from tasuki.rollout.routing.router import Router, route_job
@@ -308,9 +309,9 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     has_just_failed |= not situation.state.nodes.hindered.keys().isdisjoint(chosen)
     is_hopeful = maintained.isdisjoint(chosen) or not has_just_failed
     if len(chosen) > 1 and is_hopeful and situation.memory.drains.keys().isdisjoint(chosen):
-        trial, reasons, _ = yield from try_claiming(situation, chosen, allow_drops=False)
-        if not reasons and not (yield from _lasting_harm(trial, chosen, allow_drops=False)):
-            return _begin_draining(trial, chosen)
+        draft, reasons, _ = yield from try_claiming(situation, chosen, allow_drops=False)
+        if not reasons and not (yield from _lasting_harm(draft, chosen, allow_drops=False)):
+            return _begin_draining(draft, chosen)
     return (yield from _claim_sifted(situation, chosen))
 
 
@@ -334,10 +335,10 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
             new_wave.append(switch)
     orders.waves = []
     for wave in filter(None, (*waves, new_wave)):
-        trial = situation.draft()
+        draft = situation.draft()
         for switch in wave:
-            trial.transition(switch, Cause.CLAIMED)
-        if (yield from Router.order(trial, deployments_crossing(trial.state, wave, riders))):
+            draft.transition(switch, Cause.CLAIMED)
+        if (yield from Router.order(draft, deployments_crossing(draft.state, wave, riders))):
             orders.waves.append(wave)
             waiting.update(wave)
     return [switch for switch in switches if switch not in waiting]
@@ -386,22 +387,22 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     if not switches:
         return situation
     attempt = partial(try_claiming, situation, switches, allow_drops=allow_drops)
-    trial, reasons, harmed = yield from attempt()
+    draft, reasons, harmed = yield from attempt()
     if len(switches) == 1 and reasons and reasons[0].code == "link_capacity":
         if lenders := _lenders_for(situation, switches[0]):
-            trial, reasons, harmed = yield from attempt(lenders=lenders)
+            draft, reasons, harmed = yield from attempt(lenders=lenders)
         if harmed:
             # Another's detour may have taken the only room that this one could use.
-            trial, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
+            draft, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
     for step in situation.state.steps.get(switches[0], ()) if len(switches) == 1 else ():
         if reasons:
             lenders = _lenders_for(situation, switches[0])
             scheduled, flaws, _ = yield from attempt(lenders=lenders, step=step)
             if not flaws:
-                trial, reasons = scheduled, ()
+                draft, reasons = scheduled, ()
     may_pass = bool(reasons)
-    if not (reasons := reasons or (yield from _lasting_harm(trial, switches, allow_drops=allow_drops))):
-        return _begin_draining(trial, switches)
+    if not (reasons := reasons or (yield from _lasting_harm(draft, switches, allow_drops=allow_drops))):
+        return _begin_draining(draft, switches)
     if len(switches) == 1:
         mark_blocked(situation, switches[0], reasons, may_pass=may_pass)
         return situation
@@ -412,14 +413,14 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
 
 
-def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
-    trial.memory.claimed_s = trial.now_s
-    trial.memory.orders.forget(each.deployment for each in trial.state.generations.on(*switches))
-    trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
+def _begin_draining(draft: Situation, switches: list[str]) -> Situation:
+    draft.memory.claimed_s = draft.now_s
+    draft.memory.orders.forget(each.deployment for each in draft.state.generations.on(*switches))
+    draft.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
     for switch in switches:
-        trial.memory.drains.pop(switch, None)
-        trial.memory.awaiting_rest.pop(switch, None)
-    return trial
+        draft.memory.drains.pop(switch, None)
+        draft.memory.awaiting_rest.pop(switch, None)
+    return draft
 
 
 def _lenders_for(situation: Situation, switch: str) -> frozenset[int]:
@@ -445,12 +446,12 @@ def _lenders_for(situation: Situation, switch: str) -> frozenset[int]:
 
 
 def _lasting_harm(
-    trial: Situation, switches: list[str], *, allow_drops: bool
+    draft: Situation, switches: list[str], *, allow_drops: bool
 ) -> Procedure[tuple[Reason, ...]]:
-    if switches[0] not in trial.state.under_maintenance() or not rehearsal.is_anything_at_stake(trial):
+    if switches[0] not in draft.state.under_maintenance() or not rehearsal.is_anything_at_stake(draft):
         return ()
     rehearsing = partial(rehearsal.rehearse_drain, switches=switches, allow_drops=allow_drops)
-    return reserve_detours(trial, (yield from in_worker(trial, rehearsing, is_the_planners=True)))
+    return reserve_detours(draft, (yield from in_worker(draft, rehearsing, is_the_planners=True)))
 
 
 def _collect(situation: Situation, claims: Claims) -> Procedure[Situation]:

@@ -60,31 +60,31 @@ def try_claiming(
     The deployments that can ride the outage out get no routes, unless they are in the way of a detour.
     Returns the draft, any reasons against it, and the deployment that they concern unless it went first.
     """
-    trial = situation.draft()
+    draft = situation.draft()
     for switch in filter(situation.up, switches):
         if held := cannot_empty(situation, switch):
-            return trial, held, None
+            return draft, held, None
     may_ride &= not (lenders or step or allow_drops)
     riders = yield from boarding.riders(situation, switches if may_ride else ())
     for switch in switches:
-        trial.transition(switch, Cause.CLAIMED)
-        trial.update_node(switch, blocked=(), hindered=())
-    state = trial.state
+        draft.transition(switch, Cause.CLAIMED)
+        draft.update_node(switch, blocked=(), hindered=())
+    state = draft.state
     for number, ways in riders.items():
         yield ForSlice()
-        boarding.board(trial, rider := state.generations[number], switches, ways)
-        record_detour(trial, rider, rider, frozenset(switches))
+        boarding.board(draft, rider := state.generations[number], switches, ways)
+        record_detour(draft, rider, rider, frozenset(switches))
     crossing = sorted(
         deployments_crossing(state, switches, riders), key=lambda deployment: deployment.id != first
     )
-    router = yield from Router.prepared(trial, crossing, lenders, step=step)
+    router = yield from Router.prepared(draft, crossing, lenders, step=step)
     for deployment in crossing:
         yield ForSlice()
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
         reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
-        with trial.containing_faults(deployment.id):
+        with draft.containing_faults(deployment.id):
             reasons = yield from _detour(
-                trial, router, deployment, frozenset(switches), allow_drops=allow_drops
+                draft, router, deployment, frozenset(switches), allow_drops=allow_drops
             )
         if reasons and reasons[0].code == "link_capacity" and riders:
             return (
@@ -92,8 +92,8 @@ def try_claiming(
             )
         if reasons:
             reasons = tuple(_naming(deployment, reason) for reason in reasons)
-            return trial, reasons, None if deployment is crossing[0] else deployment.id
-    return trial, (), None
+            return draft, reasons, None if deployment is crossing[0] else deployment.id
+    return draft, (), None
 
 
 def _naming(deployment: Deployment, reason: Reason) -> Reason:
@@ -108,43 +108,43 @@ def _naming(deployment: Deployment, reason: Reason) -> Reason:
 
 
 def _detour(
-    trial: Situation, router: Router, deployment: Deployment, switches: frozenset[str], *, allow_drops: bool
+    draft: Situation, router: Router, deployment: Deployment, switches: frozenset[str], *, allow_drops: bool
 ) -> Procedure[tuple[Reason, ...]]:
     """Install one deployment's routes around the switches, unless there are reasons not to."""
-    state = trial.state
+    state = draft.state
     current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
     if current and before.loading:
         before = current
-    if current and allow_drops and not buffering.is_dropping(trial, current):
+    if current and allow_drops and not buffering.is_dropping(draft, current):
         # A silent node may be forwarding as well as ever, and the leave does not cover its registers.
         for node in sorted(current.routing.lasting - current.invited):
-            if not trial.up(node):
+            if not draft.up(node):
                 message = f"{deployment.name} cannot move until {node}, which is out of reach, answers again."
                 return (Reason("out_of_reach", message, subjects=(deployment.name, node)),)
-    after, _ = yield from router.propose(trial, deployment)
+    after, _ = yield from router.propose(draft, deployment)
     if isinstance(after, Refusal):
         return after.reasons
-    other = yield from router.still_cut_off(trial, deployment, after)
+    other = yield from router.still_cut_off(draft, deployment, after)
     if other and not newly_stranded(before.routing, other.routing):
         after = other
     if after.release is not None and (
         reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
     ):
         return reasons
-    if current and not allow_drops and (reasons := needless_harm(trial, current, after)):
+    if current and not allow_drops and (reasons := needless_harm(draft, current, after)):
         return reasons
-    if reasons := handovers.pinned_by(trial, current, after, switches):
+    if reasons := handovers.pinned_by(draft, current, after, switches):
         return reasons
-    if reasons := standbys.lost_standbys(trial, before.routing, after.routing, switches):
+    if reasons := standbys.lost_standbys(draft, before.routing, after.routing, switches):
         return reasons
     release = state.release(after.release)
-    if release and not allow_drops and (reasons := _lost_backups(trial, release, before, after)):
+    if release and not allow_drops and (reasons := _lost_backups(draft, release, before, after)):
         return reasons
     is_to_last = not switches.isdisjoint(state.under_maintenance())
-    if release and is_to_last and (reasons := _takes_more_entries(trial, deployment, release, before, after)):
+    if release and is_to_last and (reasons := _takes_more_entries(draft, deployment, release, before, after)):
         return reasons
     install(state, after)
-    record_detour(trial, before, after, switches)
+    record_detour(draft, before, after, switches)
     return ()
 
 

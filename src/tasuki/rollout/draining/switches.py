@@ -5,18 +5,18 @@ the generations which ride its outage out. `claims.py` decides which
 switches begin to drain, and `lifecycle.py` has the legal moves.
 """
 
-from collections.abc import Mapping
 from functools import partial
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import LoadedSegment, Pipeline
-from tasuki.rollout.draining import patience, rehearsal
+from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.garbage import being_collected
 from tasuki.rollout.hardware import departures, restarts
 from tasuki.rollout.hardware.departures import Departure, may_go
+from tasuki.rollout.hardware.reprogramming import order_pipeline
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
 from tasuki.rollout.registers import keeping
+from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import rest, riding_out, spares
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
@@ -117,16 +117,6 @@ def _has_long_lagged(situation: Situation, name: str) -> bool:
     if pending is None or pending.number not in situation.observed.lagging:
         return False
     return situation.now_s > pending.created_s + situation.policy.rebuild_after_s
-
-
-def order_pipeline(
-    situation: Situation, switch: str, segments: Mapping[str, LoadedSegment], cause: Cause
-) -> None:
-    loaded = tuple(segments[name] for name in sorted(segments))
-    pipeline = Pipeline(situation.state.next_serial(), loaded, situation.state.clock_origin_us)
-    riding_out.note_grant(situation, switch)
-    situation.transition(switch, cause)
-    situation.update_node(switch, pipeline=pipeline, ordered_s=situation.now_s)
 
 
 def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:

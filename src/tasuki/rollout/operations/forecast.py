@@ -14,24 +14,24 @@ from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.making_room import RoomPlan
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.admitting.submissions import subject_of
-from tasuki.rollout.background import displacing
-from tasuki.rollout.background.wanted_moves import wanted_moves
+from tasuki.rollout.draining import displacing
 from tasuki.rollout.draining.claims import claim
 from tasuki.rollout.draining.necessities import needs_by_switch
 from tasuki.rollout.draining.patience import is_overruled
-from tasuki.rollout.draining.rehearsal import granted_switches
+from tasuki.rollout.draining.wanted_moves import wanted_moves
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.operations.deadlines import STOPPED
+from tasuki.rollout.rehearsing.rehearsal import granted_switches
+from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.routing import early_routes, rest, spares
 from tasuki.rollout.routing.phases import phases_of
 from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker, run_here
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent, tenancy
-from tasuki.rollout.wishes.walkthrough import Walkthrough
 
 _USUAL_GENERATION_S = 0.15
 """How long it takes to install a generation and flip to it, until some edit has been timed."""
@@ -171,10 +171,10 @@ def forecast_drain(
 
 def _fullest_links(claimed: Situation) -> tuple[ReservedLink, ...]:
     """Add up the routes that the deployments would settle on, without the switches that are granted."""
-    walkthrough, load = Walkthrough(claimed, granted_switches(claimed)), Counter[tuple[str, str]]()
+    rehearsal, load = Rehearsal(claimed, granted_switches(claimed)), Counter[tuple[str, str]]()
     for deployment in claimed.state.deployments.values():
         if serving := claimed.state.release(deployment.serving):
-            load.update(walkthrough.healed_routes(deployment.id, serving).load)
+            load.update(rehearsal.healed_routes(deployment.id, serving).load)
     links = [
         ReservedLink(each, mbps, claimed.fabric.capacity_mbps[each]) for each, mbps in load.items() if mbps
     ]
@@ -197,7 +197,7 @@ def _harms_at_rest(switches: list[str], request: Maintenance, claimed: Situation
     calm, harms = rest.at_rest(claimed), {}
     absent = granted_switches(calm)
     for switch in switches:
-        reasons = Walkthrough(calm, absent).harm_of_draining(switch)
+        reasons = Rehearsal(calm, absent).harm_of_draining(switch)
         harms[switch] = tuple(reason for reason in reasons if not is_overruled(reason, request))
         absent |= set() if harms[switch] else {switch}
     return harms

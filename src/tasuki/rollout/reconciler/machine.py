@@ -13,7 +13,7 @@ from tasuki.rollout.counts import accounts
 from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.model.state import State
-from tasuki.rollout.operations import forecast, stopping, trial
+from tasuki.rollout.operations import forecast, rehearsed_changes, stopping
 from tasuki.rollout.reconciler.events import (
     Asked,
     BlobsSaved,
@@ -212,12 +212,16 @@ class Reconciler:
                     forecast.forecast_drain, name=name, names=switches, allow_drops=allow_drops
                 )
                 if links and switches:
-                    return trial.without_links(self.situation(), self._admission, name, links, foretell)
+                    return rehearsed_changes.without_links(
+                        self.situation(), self._admission, name, links, foretell
+                    )
                 return foretell(self.situation())
             case ChangeIntent(decide):
                 return commit(decide)
             case Refit(decide, is_dry_run):
-                return trial.try_and_commit(self.situation, self._admission, decide, dry=is_dry_run)
+                return rehearsed_changes.rehearse_and_commit(
+                    self.situation, self._admission, decide, dry=is_dry_run
+                )
             case Stop(author, lease_s):
                 return stopping.stop(self.situation, author, lease_s)
 

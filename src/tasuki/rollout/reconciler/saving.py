@@ -63,7 +63,7 @@ class StateSaver:
         if is_to_be_saved:
             write.state, self.under_way = replace(write.state, serial=write.state.serial + 1), write
             return Save(self.stored, write.state)
-        # Serials that only discarded trials took are given back: the store knows nothing of them.
+        # Serials that only discarded drafts took are given back: the store knows nothing of them.
         write.state = replace(write.state, serial=self.stored.serial)
         self._put_in_force(write, are_counts_stored=not has_counts)
         return None

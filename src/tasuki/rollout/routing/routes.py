@@ -381,17 +381,17 @@ def _recall_switches(
         return False
     if not (proposal.routing.stranded or worsened_links(current.routing, proposal.routing)):
         return False
-    trial = situation.draft()
+    draft = situation.draft()
     for switch in draining:
-        trial.transition(switch, Cause.NEEDED)
-    better, _ = yield from router.propose(trial, situation.state.deployments[current.deployment])
+        draft.transition(switch, Cause.NEEDED)
+    better, _ = yield from router.propose(draft, situation.state.deployments[current.deployment])
     if isinstance(better, Refusal):
         return False
     if not (
         newly_stranded(better.routing, proposal.routing) or worsened_links(better.routing, proposal.routing)
     ):
         return False
-    if needless_harm(trial, current, better):
+    if needless_harm(draft, current, better):
         return False  # Those routes would not be laid either, and the switches only be claimed again.
     for switch in sorted(better.routing.lasting & draining):
         situation.transition(switch, Cause.NEEDED)

@@ -22,6 +22,7 @@ from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, requir
 from tasuki.rollout.model.history import forget_versions, pass_over
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
 from tasuki.rollout.model.lifecycle import AdminState, Cause
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.plans import plans_of, users_of_releases
 from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.model.retention import name_prefix, to_forget
@@ -35,7 +36,6 @@ from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes.growth import reserve_faults
 from tasuki.rollout.wishes.pins import pin_faults
 from tasuki.rollout.wishes.tenancy import note_deleted, tenant_of
-from tasuki.rollout.wishes.walkthrough import Obstacle
 
 KEPT_RECEIPTS = 4096
 

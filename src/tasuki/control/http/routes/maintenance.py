@@ -12,7 +12,7 @@ from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, hold_until
 from tasuki.errors import ConflictError
 from tasuki.rollout import Situation, State, reconciler
-from tasuki.rollout.operations.trial import ChangeVerdict
+from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tasuki.rollout.registers.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent, repeats
 

@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 
 from tasuki.fabric import Refusal
 from tasuki.forwarding import LoadedSegment
-from tasuki.rollout.draining import switches
+from tasuki.rollout.hardware import reprogramming
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState, Cause
@@ -50,7 +50,7 @@ def give_orders(deployment: Deployment, release: Release, given: Situation) -> S
     situation = given.draft()
     for switch, segments in sorted(orders.items()):
         situation.transition(switch, Cause.CLAIMED)
-        switches.order_pipeline(situation, switch, segments, Cause.EMPTY_FOR_LOADING)
+        reprogramming.order_pipeline(situation, switch, segments, Cause.EMPTY_FOR_LOADING)
     message = f"Nothing crosses {in_words(orders)}, so reprogramming begins ahead of an acknowledgement."
     situation.record("reprogramming", message, switches=tuple(sorted(orders)))
     return situation.state

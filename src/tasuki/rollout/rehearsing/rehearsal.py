@@ -9,7 +9,7 @@ planner's own routing and its own idea of harm. The routes that are found are th
 The rehearsal starts from a fabric at rest, with every passing detour ended and every failure healed. The
 planner may get through sooner. But if it does not, the fabric does come to rest, and it tries again then.
 
-This file says what is rehearsed, and on which fabrics. `walkthrough.py` does it.
+This file says what is rehearsed, and on which fabrics. `rollouts.py` does it.
 """
 
 from collections.abc import Collection, Hashable, Iterator, Mapping
@@ -20,7 +20,11 @@ from tasuki.place import Routing, is_overloaded
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.room import charges_of, largest_charge, releases_with_detours
+from tasuki.rollout.rehearsing.at_rest import unfinished
+from tasuki.rollout.rehearsing.drains import carries_through, draining
+from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.routing import rest
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.routing.schedule import Schedule, merged
@@ -28,7 +32,6 @@ from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.pins import in_words_for
-from tasuki.rollout.wishes.walkthrough import Obstacle, Walkthrough, carries_through, draining, unfinished
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,13 +56,13 @@ def rehearse(
     # A failure may delay an edit, and must not refuse it. A move must serve whether or not it heals.
     dead = frozenset(() if is_edit else _failed_switches(draft))
     healed = _absences(draft, granted)
-    walkthroughs = {}
+    rehearsals = {}
     for absent in dict.fromkeys((*_absences(draft, granted | dead), *healed)):
-        walkthroughs[absent] = Walkthrough(draft, absent)
-        if obstacle := next(walkthroughs[absent].roll_out(deployment, release), None):
+        rehearsals[absent] = Rehearsal(draft, absent)
+        if obstacle := next(rehearsals[absent].roll_out(deployment, release), None):
             return obstacle
     for absent in healed:
-        if spoiled := _spoiled_rollout(before, absent, draft, walkthroughs[absent], besides=deployment.id):
+        if spoiled := _spoiled_rollout(before, absent, draft, rehearsals[absent], besides=deployment.id):
             who, named = in_words_for(draft.state, deployment.name, [spoiled.id])
             message = f"The rollout of {who}, which is not finished, needs the same switches or links."
             remedy = "Try again once that has finished."
@@ -70,14 +73,14 @@ def rehearse(
         # The version that waits behind it is rehearsed from where this one will be.
         moved = draft.draft()
         rest.suppose_moved(moved, deployment, release, release)
-        afterwards = Walkthrough(moved, granted)
+        afterwards = Rehearsal(moved, granted)
         if (obstacle := _obstacle_to_target(moved, afterwards, deployment)) and not _obstacle_to_target(
-            before, Walkthrough(_without_cache(before), granted), deployment
+            before, Rehearsal(_without_cache(before), granted), deployment
         ):
             return obstacle
-        schedules = [each.schedule() for each in (*walkthroughs.values(), afterwards)]
+        schedules = [each.schedule() for each in (*rehearsals.values(), afterwards)]
     else:
-        schedules = [each.schedule() for each in walkthroughs.values()]
+        schedules = [each.schedule() for each in rehearsals.values()]
     return Rehearsed(merged(schedules), {release.serial: detour})
 
 
@@ -89,12 +92,12 @@ def _failed_switches(situation: Situation) -> set[str]:
 def _obstacle_on_the_coming_fabric(
     draft: Situation, deployment: Deployment, release: Release
 ) -> Obstacle | None:
-    """Rehearse a release without the links that are to go, since their trial did not know of it."""
+    """Rehearse a release without the links that are to go, since their own rehearsal did not know of it."""
     if not changes.is_ahead_of_the_planner(draft.state):
         return None
     coming = changes.foreseen(draft)
-    walkthrough = Walkthrough(coming, granted_switches(coming))
-    return next(walkthrough.roll_out(deployment, coming.state.releases[release.serial]), None)
+    rehearsal = Rehearsal(coming, granted_switches(coming))
+    return next(rehearsal.roll_out(deployment, coming.state.releases[release.serial]), None)
 
 
 def _absences(situation: Situation, absent: frozenset[str]) -> list[frozenset[str]]:
@@ -106,10 +109,10 @@ def _absences(situation: Situation, absent: frozenset[str]) -> list[frozenset[st
 
 
 def _obstacle_to_target(
-    situation: Situation, walkthrough: Walkthrough, deployment: Deployment
+    situation: Situation, rehearsal: Rehearsal, deployment: Deployment
 ) -> Obstacle | None:
     latest = situation.state.deployments[deployment.id]
-    return next(walkthrough.roll_out(latest, situation.state.target(latest)), None)
+    return next(rehearsal.roll_out(latest, situation.state.target(latest)), None)
 
 
 def _without_cache(given: Situation) -> Situation:
@@ -133,7 +136,7 @@ def _reserve_detour(
     """Reserve a release's way round drained switches, if it needs and has one, so that no other takes it."""
     if granted.isdisjoint(release.carrying):
         return NO_ROUTES
-    detour = Walkthrough(draft, granted).healed_routes(deployment.id, release)
+    detour = Rehearsal(draft, granted).healed_routes(deployment.id, release)
     if is_overloaded(detour):
         detour = NO_ROUTES
     draft.state.releases[release.serial] = release.with_detour(detour)
@@ -159,11 +162,11 @@ def rehearse_drain(
             detours[release.serial] = detour
     schedules = []
     for absent in _absences(situation, granted):
-        absent_before, after = absent.difference(switches), Walkthrough(draft, absent)
+        absent_before, after = absent.difference(switches), Rehearsal(draft, absent)
         if spoiled := _spoiled_rollout(situation, absent_before, draft, after, besides=None):
             return Refusal((_needed_by(situation, spoiled),))
         damaged = list(_damaged(draft)) if absent != absent_before else []
-        before = Walkthrough(situation, absent_before) if damaged else after
+        before = Rehearsal(situation, absent_before) if damaged else after
         for deployment, serving in damaged:
             old, new = (each.healed_routes(deployment.id, serving) for each in (before, after))
             if reasons := harm(old, new, allow_drops=allow_drops):
@@ -188,10 +191,10 @@ def harm_on_the_coming_fabric(
                 del state.generations[generation.number]
 
     absent_before = granted_switches(coming).difference(switches)
-    after = Walkthrough(coming, absent_before.union(switches))
+    after = Rehearsal(coming, absent_before.union(switches))
     if spoiled := _spoiled_rollout(coming, absent_before, coming, after, besides=None):
         return (_needed_by(given, spoiled),)
-    before = Walkthrough(coming, absent_before) if rerouted else after
+    before = Rehearsal(coming, absent_before) if rerouted else after
     for name, release in rerouted:
         old, new = (each.healed_routes(name, release) for each in (before, after))
         if reasons := harm(old, new, allow_drops=allow_drops):
@@ -204,8 +207,8 @@ def rehearse_change(before: Situation, after: Situation, releases: Collection[in
     absent = granted_switches(after)
     if not any(coming.serial in releases for _, coming in unfinished(after)):
         return None
-    walkthrough = Walkthrough(after, absent)
-    spoiled = _spoiled_rollout(before, absent, after, walkthrough, besides=None, among=releases)
+    rehearsal = Rehearsal(after, absent)
+    spoiled = _spoiled_rollout(before, absent, after, rehearsal, besides=None, among=releases)
     if spoiled is None:
         return None
     name = spoiled.name
@@ -229,19 +232,19 @@ def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dic
     gone: frozenset[str] = frozenset()
     rejected = {}
     for switch in switches:
-        trial_charges, detours = dict(charges), {}
+        new_charges, detours = dict(charges), {}
         for job in [job for job in jobs if carries_through(routes[job.deployment], switch)]:
             name = job.deployment
             with situation.containing_faults(name):
-                detours[name] = draining(job, gone | {switch}).run(situation.network, trial_charges)
+                detours[name] = draining(job, gone | {switch}).run(situation.network, new_charges)
                 if reasons := harm(routes[name], detours[name]):
                     rejected[switch] = reasons
                     break
-                trial_charges[name] = largest_charge(
+                new_charges[name] = largest_charge(
                     [charges[name], detours[name]], charges[name].route_entries
                 )
         else:
-            gone, charges, routes = gone | {switch}, trial_charges, routes | detours
+            gone, charges, routes = gone | {switch}, new_charges, routes | detours
     return rejected
 
 
@@ -284,7 +287,7 @@ def _spoiled_rollout(
     before: Situation,
     absent_before: frozenset[str],
     after: Situation,
-    walkthrough: Walkthrough,
+    rehearsal: Rehearsal,
     *,
     besides: str | None,
     among: Collection[int] | None = None,
@@ -295,25 +298,25 @@ def _spoiled_rollout(
     now.
     """
     for deployment, coming in unfinished(after):
-        if deployment.id == besides or walkthrough.has_only_the_flip_left(deployment, coming):
+        if deployment.id == besides or rehearsal.has_only_the_flip_left(deployment, coming):
             continue
         if among is not None and coming.serial not in among:
             continue
-        if not (failing := _failing_steps(walkthrough, deployment, coming)):
+        if not (failing := _failing_steps(rehearsal, deployment, coming)):
             continue
         # That it fails anyway is no excuse if it does so only until other rollouts have ended.
         for earlier in (before, _with_others_finished(before, deployment)):
-            as_it_was = Walkthrough(_without_cache(earlier), absent_before)
+            as_it_was = Rehearsal(_without_cache(earlier), absent_before)
             owner, release = earlier.state.deployments[deployment.id], earlier.state.releases[coming.serial]
             if not failing <= _failing_steps(as_it_was, owner, release):
                 return deployment
     return None
 
 
-def _failing_steps(walkthrough: Walkthrough, deployment: Deployment, coming: Release) -> set[str]:
+def _failing_steps(rehearsal: Rehearsal, deployment: Deployment, coming: Release) -> set[str]:
     """Name the switches that cannot be drained, and the flip if that cannot be made."""
     steps: set[str] = set()
-    for obstacle in walkthrough.roll_out(deployment, coming):
+    for obstacle in rehearsal.roll_out(deployment, coming):
         steps |= {"the flip"} if obstacle.is_at_flip else obstacle.switches
     return steps
 

@@ -1,12 +1,12 @@
-"""Tries a change of the fabric on a copy of the state, before anything is stored.
+"""Rehearses a change of the fabric on a copy of the state, before anything is stored.
 
-The deployments that are in the way are moved by the real placer, through the real gate and rehearsal. Each is
+The deployments that are in the way are moved by the real placer, through the real gate. Each is
 then routed on what will be left, without the switches that are away now. It runs in a worker, and may be out
 of date when it ends. A change that no longer fits by then waits and says why, and still breaks nothing.
 
 A change must also not leave an acknowledged version with no way to go live. The unfinished rollouts are
-rehearsed in the trial, rollouts that began during the trial are rehearsed when the change is stored, and
-later rollouts before their own acknowledgement.
+rehearsed with the change, rollouts that began meanwhile are rehearsed when the change is stored, and later
+rollouts before their own acknowledgement.
 """
 
 from collections import defaultdict
@@ -21,8 +21,7 @@ from tasuki.place import Network, Outage, Placement, Routing, first_limits, lack
 from tasuki.place.network import NetworkView
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
-from tasuki.rollout.background.wanted_moves import wanted_moves
-from tasuki.rollout.draining import rehearsal
+from tasuki.rollout.draining.wanted_moves import wanted_moves
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.model.count_records import Tallies
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
@@ -34,6 +33,9 @@ from tasuki.rollout.model.records import RETIREMENT
 from tasuki.rollout.model.room import charges_of
 from tasuki.rollout.model.state import State
 from tasuki.rollout.operations import forecast
+from tasuki.rollout.rehearsing import rehearsal
+from tasuki.rollout.rehearsing.at_rest import unfinished
+from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.routing import rest
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.view.jobs import (
@@ -54,15 +56,14 @@ from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 from tasuki.rollout.wishes.tenancy import OPERATOR
-from tasuki.rollout.wishes.walkthrough import Walkthrough, unfinished
 from tasuki.split import Limits
 
-_MOST_TRIALS = 4
+_MOST_REHEARSALS = 4
 _MOST_RESTARTS_TRIED = 100
 """Each may need every deployment routed. The switches that matter most are tried."""
 
 _Splits = Sequence[tuple[CompileJob, Compiled | Refusal]]
-"""The results of the splits that a trial has asked for. The trial's worker cannot read their programs."""
+"""The results of the splits that a rehearsal has asked for. Its worker cannot read their programs."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,7 +71,7 @@ class ChangeVerdict:
     """Who would be `moved`, and the flaws that their new placements would have. With `reasons` it fails.
 
     `to_split` are the deployments that lacked room on smaller switches, with limits for another split. A
-    trial that `awaits` a split has not ended, and is to be repeated with its outcome.
+    rehearsal that `awaits` a split has not ended, and is to be repeated with its outcome.
     """
 
     moved: tuple[str, ...] = ()
@@ -80,7 +81,7 @@ class ChangeVerdict:
     awaits: CompileJob | None = None
 
 
-def try_and_commit(
+def rehearse_and_commit(
     now: Callable[[], Situation],
     admission: Admission,
     decide: Callable[[Situation], State | Refusal],
@@ -96,8 +97,8 @@ def try_and_commit(
     def is_wait_over(names: tuple[str, ...]) -> bool:
         return now().now_s > deadline_s or all(each.name not in names for each, _ in unfinished(now()))
 
-    for _ in range(_MOST_TRIALS):
-        verdict = yield from _try_once(now, admission, decide, dry=dry)
+    for _ in range(_MOST_REHEARSALS):
+        verdict = yield from _rehearse_once(now, admission, decide, dry=dry)
         if [reason.code for reason in verdict.reasons] != ["rollout"]:
             break
         yield from until(partial(is_wait_over, verdict.reasons[0].subjects))
@@ -106,7 +107,7 @@ def try_and_commit(
     return verdict
 
 
-def _try_once(
+def _rehearse_once(
     now: Callable[[], Situation],
     admission: Admission,
     decide: Callable[[Situation], State | Refusal],
@@ -126,7 +127,7 @@ def _try_once(
     if asked.changed_tables(before.state) <= {"carried_out"}:
         return ChangeVerdict()
     needed = _for_a_worker(replace(before, state=asked))
-    attempt = partial(_try, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
+    attempt = partial(_rehearse, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
     builds: dict[str, Build] = {}
     verdict: ChangeVerdict = yield ForJob(CallJob(partial(attempt, builds)))
     while unsplit := {name: limits for name, limits in verdict.to_split.items() if name not in builds}:
@@ -199,7 +200,7 @@ def _foretell(
 
 
 def _for_a_worker(situation: Situation) -> State:
-    """Return a state that names its fabric, and lacks what no trial reads."""
+    """Return a state that names its fabric, and lacks what no rehearsal reads."""
     state = replace(
         situation.state,
         events=IndexedTable(),
@@ -228,7 +229,7 @@ def _links_and_fabric(state: State) -> object:
     return links, state.topology and (state.topology.revision, state.topology.change)
 
 
-def _try(
+def _rehearse(
     present: Fabric,
     state: State,
     observed: Observed,
@@ -302,12 +303,12 @@ def _with_switches_returned(given: Situation) -> Situation:
 def _cannot_drain(draft: Situation, remodelled: set[str]) -> Procedure[tuple[Reason, ...]]:
     """Say why one of these switches could not be drained at rest, even with its copies moved."""
     calm, granted = rest.at_rest(draft), rehearsal.granted_switches(draft)
-    walkthrough = Walkthrough(calm, granted)
+    at_rest = Rehearsal(calm, granted)
     for switch in _most_needed_first(calm.state, remodelled)[:_MOST_RESTARTS_TRIED]:
-        if not walkthrough.harm_of_draining(switch):
+        if not at_rest.harm_of_draining(switch):
             continue
         vacated, _, stuck, _ = yield from forecast.suppose_vacated(calm, "trial of a restart", (switch,))
-        if harms := Walkthrough(vacated, granted).harm_of_draining(switch):
+        if harms := Rehearsal(vacated, granted).harm_of_draining(switch):
             message = f"{switch} must restart to change its model, and cannot be drained. {harms[0].message}"
             remedy = "Add room beside it first, in a change of its own."
             reasons = [Reason(harms[0].code, message, subjects=(switch,), remedy=remedy)]
