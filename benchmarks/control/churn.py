@@ -18,8 +18,7 @@ from random import Random
 from benchmarks.control.planted import SHAPES
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain
-from tasuki.rollout import DEFAULT_POLICY, Build, Policy, Receipt, maintenance_progress, reconciler
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY, Build, Policy, Receipt, intent, maintenance_progress, reconciler
 from tasuki.workload import draw_chain, plant, redraw_segment
 from tests.rollout.scenario import Scenario
 from tests.simulator.control import Leader

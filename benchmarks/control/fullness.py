@@ -45,13 +45,13 @@ from tasuki.rollout import (
     Requester,
     State,
     Submission,
+    intent,
     maintenance_progress,
     reconciler,
 )
 from tasuki.rollout.background.shortening import mean_hops
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.view.jobs import Job
-from tasuki.rollout.wishes import intent
 from tasuki.workload.maintenance import draw_maintenance
 
 NODE_S = 0.1

@@ -19,9 +19,8 @@ from benchmarks.creep.cluster import Cluster
 from benchmarks.creep.splits import Turn, history
 from tasuki.emulator.traffic import read_versions
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.rollout import Build
+from tasuki.rollout import Build, intent
 from tasuki.rollout.background.shortening import mean_hops
-from tasuki.rollout.wishes import intent
 
 GAP_S = 3.0
 OUTAGE_S = 10.0

@@ -36,13 +36,13 @@ from tasuki.rollout import (
     Situation,
     State,
     Submission,
+    intent,
     reconciler,
 )
 from tasuki.rollout.admitting.place_jobs import place_job
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.view.jobs import Job
-from tasuki.rollout.wishes import intent
 from tasuki.writes import Writer
 
 SAVE_S = 0.009

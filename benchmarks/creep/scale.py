@@ -19,8 +19,7 @@ from benchmarks.control.placement import draw_chain
 from benchmarks.creep.cluster import Cluster
 from tasuki.fabric import Fabric
 from tasuki.place import Chain
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Receipt
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Receipt, intent
 from tasuki.workload import clos, redraw_segment
 from tasuki.workload.fabrics import RMT
 

@@ -23,9 +23,9 @@ from tasuki.inputs.sources import read_sources
 from tasuki.p4c import has_p4c
 from tasuki.place import Network
 from tasuki.rollout import Situation, State
+from tasuki.rollout.intent import trash
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Deleted, Remains
 from tasuki.rollout.view.observed import Observed
-from tasuki.rollout.wishes import trash
 from tasuki.store import read_backup
 from tests.api.test_entries import LAST, chain, row
 from tests.support.cluster import FABRIC, body, deployment, running_rig

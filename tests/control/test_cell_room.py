@@ -7,9 +7,8 @@ from unittest.mock import AsyncMock
 from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants import saving
 from tasuki.forwarding import Page, Snapshot
-from tasuki.rollout import CellsRead, ReadCellsJob, State, reconciler
+from tasuki.rollout import CellsRead, ReadCellsJob, State, intent, reconciler
 from tasuki.rollout.registers import stored_cells
-from tasuki.rollout.wishes import intent
 from tasuki.store import Usage
 from tests.control.test_store_room import MIB, term
 from tests.rollout.scenario import Scenario

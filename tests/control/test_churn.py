@@ -1,8 +1,7 @@
 """The leader's counters of generations, reprogrammings and detours, on a simulated cluster."""
 
 from tasuki.control.leading.churn import Churn
-from tasuki.rollout import State
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import State, intent
 from tests.rollout.scenario import Scenario
 
 

@@ -33,12 +33,11 @@ from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import CompileJob, Requester, State, Submission
+from tasuki.rollout import CompileJob, Requester, State, Submission, intent
 from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tasuki.rollout.model.heritage import heritage_of_next
-from tasuki.rollout.wishes import intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S

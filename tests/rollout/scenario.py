@@ -17,9 +17,9 @@ from tasuki.rollout import (
     Receipt,
     Situation,
     State,
+    intent,
 )
 from tasuki.rollout.admitting.place_jobs import place_job
-from tasuki.rollout.wishes import intent
 from tasuki.workload import clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import Weather, World

@@ -2,10 +2,9 @@
 
 from dataclasses import replace
 
-from tasuki.rollout import AdminState
+from tasuki.rollout import AdminState, intent
 from tasuki.rollout.draining import claims
 from tasuki.rollout.view.jobs import run_here
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import is_live, progress

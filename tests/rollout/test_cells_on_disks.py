@@ -2,11 +2,10 @@
 
 import pytest
 
-from tasuki.rollout import CellsRead, Totals
+from tasuki.rollout import CellsRead, Totals, intent
 from tasuki.rollout.model.generation_records import as_stored
 from tasuki.rollout.operations import restoring, stopping
 from tasuki.rollout.registers.stakes import registers_at_stake
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, progress

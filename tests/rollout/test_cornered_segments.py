@@ -2,8 +2,7 @@
 
 import string
 
-from tasuki.rollout import RoomJob, lost_copies, reconciler
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import RoomJob, intent, lost_copies, reconciler
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import progress
 from tests.rollout.test_time import delay_jobs

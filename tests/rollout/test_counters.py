@@ -9,9 +9,8 @@ from msgspec import structs
 from tasuki.control.persistence import ledger, schema
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.place import Network
-from tasuki.rollout import Deployment, Observed, Situation, State, Totals
+from tasuki.rollout import Deployment, Observed, Situation, State, Totals, intent
 from tasuki.rollout.counts import accounts, counters
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import cut_off, idle
 

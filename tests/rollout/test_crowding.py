@@ -12,8 +12,7 @@ from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
-from tasuki.rollout import Receipt, RoomJob, SituationJob
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Receipt, RoomJob, SituationJob, intent
 from tasuki.split import split
 from tasuki.workload import clos
 from tests.rollout.scenario import MODEL, Scenario, small_clos

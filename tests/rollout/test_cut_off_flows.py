@@ -1,6 +1,6 @@
 """Flows that a drain had leave to cut off wait for room. No edit waits with them."""
 
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import progress_of
 from tests.rollout.test_full_links import fabric

@@ -4,9 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import RouteBatch, hosts_of, lost_copies, packet_counts
+from tasuki.rollout import RouteBatch, hosts_of, intent, lost_copies, packet_counts
 from tasuki.rollout.model.state import link_name
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import (
     RACKS,

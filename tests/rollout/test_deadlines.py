@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import Fabric, Link
-from tasuki.rollout import AdminState
+from tasuki.rollout import AdminState, intent
 from tasuki.rollout.draining import patience
 from tasuki.rollout.hardware import changes, outages
 from tasuki.rollout.hardware import machines as supervisors
@@ -14,7 +14,6 @@ from tasuki.rollout.operations import deadlines
 from tasuki.rollout.operations.forecast import forecast_drain
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import run_here
-from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_departures import Moving

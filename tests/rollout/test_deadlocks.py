@@ -6,10 +6,9 @@ from collections.abc import Collection
 import pytest
 
 from tasuki.fabric import Refusal
-from tasuki.rollout import waiting_for
+from tasuki.rollout import intent, waiting_for
 from tasuki.rollout.draining import patience
 from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric

@@ -7,9 +7,8 @@ import pytest
 from tasuki.control.views import deployments as views
 from tasuki.control.views.capacity import TenantHoldings
 from tasuki.fabric import Endpoint
-from tasuki.rollout import Receipt, Stage, maintenance_progress, packet_counts
+from tasuki.rollout import Receipt, Stage, intent, maintenance_progress, packet_counts
 from tasuki.rollout.hardware import changes
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_domains import machines, nodes_of

@@ -7,8 +7,7 @@ from itertools import product
 import pytest
 
 from tasuki.fabric import Endpoint, Fabric, Link, Switch, SwitchModel
-from tasuki.rollout import AdminState
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import AdminState, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail

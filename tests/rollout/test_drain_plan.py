@@ -6,8 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import AdminState, Policy, maintenance_progress
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import AdminState, Policy, intent, maintenance_progress
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_maintenance import drain
 

@@ -6,8 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.errors import InputError, UnavailableError
-from tasuki.rollout import DEFAULT_POLICY, SituationJob, hosts_of, maintenance_progress, reconciler
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY, SituationJob, hosts_of, intent, maintenance_progress, reconciler
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain

@@ -6,8 +6,8 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.forwarding import PacketBatch
-from tasuki.rollout import AdminState, Damage, Tenant, hosts_of, packet_counts, waiting_for
-from tasuki.rollout.wishes import intent, tenancy
+from tasuki.rollout import AdminState, Damage, Tenant, hosts_of, intent, packet_counts, waiting_for
+from tasuki.rollout.intent import tenancy
 from tests.rollout.scenario import Scenario, small_clos
 
 

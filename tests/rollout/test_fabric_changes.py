@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
-from tasuki.rollout import AdminState, CallJob, RouteBatch, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, CallJob, RouteBatch, intent, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.model.records import RESTART, ChangeStep, MachineRecord, unpack
 from tasuki.rollout.operations import deadlines, rehearsed_changes
@@ -15,7 +15,6 @@ from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tasuki.rollout.registers import keeping
 from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.view.jobs import run_here
-from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour

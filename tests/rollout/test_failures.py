@@ -7,9 +7,8 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NOT_DROPS
-from tasuki.rollout import DEFAULT_POLICY, AdminState, packet_counts, planner
+from tasuki.rollout import DEFAULT_POLICY, AdminState, intent, packet_counts, planner
 from tasuki.rollout.view.jobs import run_here
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with, small_clos
 
 ALLOWED_S = 1.0

@@ -2,7 +2,7 @@
 
 from tasuki.place import Placement
 from tasuki.rollout import Tenant
-from tasuki.rollout.wishes import tenancy
+from tasuki.rollout.intent import tenancy
 from tests.rollout.scenario import Scenario
 
 LETTERS = "abcdefghijklmnopqrstuvwxyz"

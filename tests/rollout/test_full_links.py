@@ -4,9 +4,8 @@ from dataclasses import replace
 
 from tasuki.fabric import Endpoint, Fabric, Link, Reason, Switch
 from tasuki.place import Routing
-from tasuki.rollout import AdminState, RouteJob, hosts_of, maintenance_progress, packet_counts
+from tasuki.rollout import AdminState, RouteJob, hosts_of, intent, maintenance_progress, packet_counts
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_maintenance import drain
 from tests.simulator.tenants import MODEL

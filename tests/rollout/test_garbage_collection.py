@@ -4,9 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, State, occupancy
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, State, intent, occupancy
 from tasuki.rollout.draining import garbage
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import World

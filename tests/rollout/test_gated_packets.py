@@ -2,8 +2,7 @@
 
 from dataclasses import replace
 
-from tasuki.rollout import packet_counts
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent, packet_counts
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail, lost_since

@@ -3,8 +3,7 @@
 import pytest
 
 from tasuki.forwarding.machine.dead_ends import NEW_ROUTES_WAIT_TICKS
-from tasuki.rollout import AdminState
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import AdminState, intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_partitions import RACKS, cut_off, idle, whole_rack

@@ -1,7 +1,7 @@
 """A deployment is healthy, degraded or down, and says why."""
 
+from tasuki.rollout import intent
 from tasuki.rollout.operations.health import health_of
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_maintenance import drain

@@ -6,11 +6,10 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding.terms import ReplicaSet
-from tasuki.rollout import Totals
+from tasuki.rollout import Totals, intent
 from tasuki.rollout.hardware import moves
 from tasuki.rollout.model.records import HomeRecord
 from tasuki.rollout.registers import quorums
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_departures import Moving

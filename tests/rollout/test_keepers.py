@@ -9,13 +9,12 @@ from msgspec import structs
 from tasuki.control import recovery
 from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, Policy, State, Totals, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, Policy, State, Totals, intent, maintenance_progress, reconciler
 from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.counters import last_known
 from tasuki.rollout.model.totals import add_to_totals
 from tasuki.rollout.operations import restoring
 from tasuki.rollout.registers import keeping
-from tasuki.rollout.wishes import intent
 from tasuki.store import Backup
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive

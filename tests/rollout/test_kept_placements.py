@@ -1,6 +1,6 @@
 """An edit that keeps the placement of the version before it needs no room but what that one holds."""
 
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import is_live

@@ -7,11 +7,10 @@ from msgspec import structs
 
 from tasuki.forwarding import NodeReport
 from tasuki.forwarding.node import UNREAD_TRAINS
-from tasuki.rollout import Stage, packet_counts
+from tasuki.rollout import Stage, intent, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.counts.losses import lost_packets
 from tasuki.rollout.model.totals import add_to_totals
-from tasuki.rollout.wishes import intent
 from tests.rollout import test_unheard_copiers as copying
 from tests.rollout.scenario import Scenario, observed_with, small_clos
 from tests.rollout.test_partitions import cut_off, heal, idle, whole_rack

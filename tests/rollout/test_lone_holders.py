@@ -8,9 +8,8 @@ from msgspec import structs
 
 from tasuki.fabric import Fabric, StageUse
 from tasuki.place import SramLedger
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, Totals
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, Totals, intent
 from tasuki.rollout.registers import standbys
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric

@@ -6,8 +6,7 @@ import pytest
 from msgspec import structs
 
 from tasuki.control.views import PacketCounts
-from tasuki.rollout import Damage, Situation, packet_counts
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Damage, Situation, intent, packet_counts
 from tests.rollout.scenario import Scenario, observed_with
 
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from tasuki.control.views import PacketCounts, deployments
 from tasuki.place import single_failures
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines
 from tests.rollout.test_lone_holders import expect_no_shown_write_lost

@@ -4,8 +4,7 @@ import itertools
 
 import pytest
 
-from tasuki.rollout import hosts_of, maintenance_progress, packet_counts
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import hosts_of, intent, maintenance_progress, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 
 

@@ -13,10 +13,10 @@ from tasuki.rollout import (
     Receipt,
     Requester,
     Submission,
+    intent,
     maintenance_progress,
     reconciler,
 )
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 

@@ -1,8 +1,7 @@
 """An edit's entries are merged in its turn, and again if what they were merged with has changed."""
 
 from tasuki.errors import ConflictError
-from tasuki.rollout import MergeJob
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import MergeJob, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_slow_workers import SlowJobs
 

@@ -6,11 +6,11 @@ import pytest
 
 from tasuki.fabric import Refusal, SwitchModel
 from tasuki.place import only_copies
-from tasuki.rollout import Receipt
+from tasuki.rollout import Receipt, intent
 from tasuki.rollout.admitting.place_jobs import place_job
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import Tenant
-from tasuki.rollout.wishes import intent, tenancy
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain

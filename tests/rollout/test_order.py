@@ -7,8 +7,7 @@ import pytest
 
 from tasuki.fabric import Endpoint, Link, Switch
 from tasuki.forwarding.packets import MARKER, split_records
-from tasuki.rollout import packet_counts
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_full_links import fabric

@@ -6,10 +6,9 @@ import pytest
 
 from tasuki.control.views import PacketCounts, deployments
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Build, Compiled, CompileJob, Situation, State, packet_counts
+from tasuki.rollout import Build, Compiled, CompileJob, Situation, State, intent, packet_counts
 from tasuki.rollout.operations.wrong_splits import without_a_replacement
 from tasuki.rollout.view.observed import Observed
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_making_room import SPINES, FewLarge
 from tests.rollout.test_slow_workers import SlowJobs

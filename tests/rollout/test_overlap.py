@@ -6,11 +6,10 @@ import pytest
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
-from tasuki.rollout import AdminState, Generation
+from tasuki.rollout import AdminState, Generation, intent
 from tasuki.rollout.admitting import candidates
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.operations import forecast
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 

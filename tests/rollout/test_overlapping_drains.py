@@ -1,6 +1,6 @@
 """A switch that one request was granted stays away when another request for it ends."""
 
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
 

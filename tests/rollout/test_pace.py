@@ -5,8 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import DEFAULT_POLICY, Stage
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY, Stage, intent
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.simulator.world import World
 

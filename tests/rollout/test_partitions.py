@@ -6,9 +6,8 @@ import pytest
 
 from tasuki.control.views import deployments as views
 from tasuki.forwarding import Ingress
-from tasuki.rollout import Generation, Stage, maintenance_progress, packet_counts
+from tasuki.rollout import Generation, Stage, intent, maintenance_progress, packet_counts
 from tasuki.rollout.counts.losses import neighbours_in
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_fabric_changes import Refit
 from tests.rollout.test_returning import (

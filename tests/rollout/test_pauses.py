@@ -6,8 +6,7 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import hosts_of, maintenance_progress
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import hosts_of, intent, maintenance_progress
 from tests.rollout.scenario import Scenario, small_clos
 
 each_case = pytest.mark.parametrize(

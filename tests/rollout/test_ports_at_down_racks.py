@@ -4,8 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import waiting_for
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent, waiting_for
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines
 from tests.rollout.test_maintenance import drain

@@ -4,11 +4,10 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import AdminState
+from tasuki.rollout import AdminState, intent
 from tasuki.rollout.hardware import moves
 from tasuki.rollout.model.records import NodeMove
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.wishes import intent
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_departures import Moving
 from tests.rollout.test_full_links import fabric

@@ -2,8 +2,7 @@
 
 import pytest
 
-from tasuki.rollout import AdminState, Policy
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import AdminState, Policy, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle

@@ -6,9 +6,8 @@ from functools import partial
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import AdminState, Compiled, Reconciler, Requester, State, Submission, reconciler
+from tasuki.rollout import AdminState, Compiled, Reconciler, Requester, State, Submission, intent, reconciler
 from tasuki.rollout.model.lifecycle import Cause, next_state
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.control import Leader
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Needs, Refusal, StageLayout, TableNeed
 from tasuki.rollout import Build, Receipt
-from tasuki.rollout.wishes.layouts import lay_out_again
+from tasuki.rollout.intent.layouts import lay_out_again
 from tests.rollout.scenario import Scenario, small_clos
 
 

@@ -4,8 +4,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Refusal
 from tasuki.place import reserve
-from tasuki.rollout import maintenance_progress
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent, maintenance_progress
 from tasuki.workload import PRESETS, clos
 from tests.rollout.scenario import Scenario, small_clos
 

@@ -5,12 +5,11 @@ from dataclasses import replace
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import TABLES, AdminState, State
+from tasuki.rollout import TABLES, AdminState, State, intent
 from tasuki.rollout.model.records import MOVE, RESTART, MachineRecord, OperatorToken
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations import restoring
 from tasuki.rollout.operations.restore_sources import SOURCES
-from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import small_clos
 from tests.rollout.test_departures import Moving

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from tasuki.rollout import intent
 from tasuki.rollout.hardware import outages
-from tasuki.rollout.wishes import intent
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_open_waits import Writing
 from tests.rollout.test_partitions import cut_off, heal, idle, progress

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from tasuki.rollout import Tenant
-from tasuki.rollout.wishes import tenancy
+from tasuki.rollout.intent import tenancy
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_stops import restore
 

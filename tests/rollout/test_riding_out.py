@@ -7,10 +7,9 @@ import pytest
 from msgspec import structs
 
 from tasuki.fabric import Fabric
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, Totals, packet_counts
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, Totals, intent, packet_counts
 from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.view.occupancies import occupancy
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_drain_plan import generations_until
 from tests.rollout.test_full_links import fabric

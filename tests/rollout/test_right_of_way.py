@@ -5,10 +5,9 @@ from dataclasses import replace
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Occupancy
-from tasuki.rollout import AdminState, Receipt, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, Receipt, intent, maintenance_progress, reconciler
 from tasuki.rollout.admitting.place_jobs import place_job
 from tasuki.rollout.admitting.submissions import Proposal, Requester, Submission
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain

@@ -8,8 +8,7 @@ from tasuki.fabric import Fabric, Refusal
 from tasuki.forwarding import Import, Purpose
 from tasuki.forwarding.packets import TAGS
 from tasuki.place import GENERATIONS, Occupancy, gate
-from tasuki.rollout import AdminState, occupancy
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import AdminState, intent, occupancy
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import ONLY_FOR_CELLS
 from tests.rollout.test_drains_end import kill_for_good

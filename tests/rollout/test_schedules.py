@@ -6,11 +6,10 @@ import pytest
 
 from tasuki.fabric import Demand, Fabric
 from tasuki.place import Occupancy
-from tasuki.rollout import Build, Receipt
+from tasuki.rollout import Build, Receipt, intent
 from tasuki.rollout.admitting.place_jobs import place_job
 from tasuki.rollout.model.lifecycle import Cause
 from tasuki.rollout.routing.flips import release_to_run
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_slow_workers import SlowJobs, is_a_rehearsal

@@ -4,10 +4,9 @@ from dataclasses import replace
 
 from tasuki.forwarding import NodeReport
 from tasuki.place import place
-from tasuki.rollout import DEFAULT_POLICY, Release, occupancy
+from tasuki.rollout import DEFAULT_POLICY, Release, intent, occupancy
 from tasuki.rollout.background.shortening import mean_hops, release_at_rest, shortening
 from tasuki.rollout.view.traffic_meter import TrafficMeter
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 
 

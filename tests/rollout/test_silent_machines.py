@@ -3,13 +3,12 @@
 import pytest
 
 from tasuki.forwarding import PacketBatch
-from tasuki.rollout import AdminState, SituationJob, packet_counts
+from tasuki.rollout import AdminState, SituationJob, intent, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.hardware import outages
 from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing.relocations import relocations
 from tasuki.rollout.view import giving_up
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live

@@ -5,8 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import Refusal
-from tasuki.rollout import Compiled, CompileJob
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Compiled, CompileJob, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
 from tests.rollout.test_maintenance import drain

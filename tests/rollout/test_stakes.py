@@ -2,9 +2,9 @@
 
 import pytest
 
+from tasuki.rollout import intent
 from tasuki.rollout.registers import keeping
 from tasuki.rollout.registers.stakes import registers_at_stake
-from tasuki.rollout.wishes import intent
 from tests.rollout.test_keepers import REGISTER, holders, pause
 from tests.rollout.test_lone_holders import counting_on, three_hosts
 from tests.rollout.test_partitions import idle

@@ -13,6 +13,7 @@ from tasuki.rollout import (
     Receipt,
     State,
     Totals,
+    intent,
     maintenance_progress,
     packet_counts,
     reconciler,
@@ -20,7 +21,6 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.model.totals import add_to_totals
 from tasuki.rollout.operations import restoring, stopping
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.simulator.promises import Packet

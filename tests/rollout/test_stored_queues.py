@@ -3,11 +3,10 @@
 import pytest
 
 from tasuki.forwarding.cpu_port import UNREAD
-from tasuki.rollout import State, maintenance_progress, packet_counts, reconciler
+from tasuki.rollout import State, intent, maintenance_progress, packet_counts, reconciler
 from tasuki.rollout.counts.accounts import queued_messages
 from tasuki.rollout.hardware import stored_queues
 from tasuki.rollout.operations import deadlines, restoring
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import small_clos
 from tests.rollout.test_fabric_changes import Refit
 from tests.rollout.test_partitions import idle

@@ -9,8 +9,8 @@ import pytest
 from tasuki.control.leading.refusals import binding
 from tasuki.errors import QuotaError
 from tasuki.rollout import State
+from tasuki.rollout.intent import repeats
 from tasuki.rollout.model.refusal_records import TurnedDown
-from tasuki.rollout.wishes import repeats
 from tasuki.writes import DeploymentWrites, Rates
 from tasuki.writes.deployment import KEPT_RECEIPTS
 from tasuki.writes.log import StoredWrites, WriteReceipt

@@ -6,8 +6,7 @@ import pytest
 
 from tasuki.place import Occupancy
 from tasuki.place.placing import Claim, PlacingEffort, Site, search
-from tasuki.rollout import packet_counts
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent, packet_counts
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric

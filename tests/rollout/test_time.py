@@ -6,8 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import DEFAULT_POLICY, MergeJob, Receipt, RouteBatch, SteadyClock, reconciler
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY, MergeJob, Receipt, RouteBatch, SteadyClock, intent, reconciler
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_partitions import progress

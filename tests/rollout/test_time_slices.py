@@ -6,11 +6,10 @@ from dataclasses import replace
 import pytest
 
 from tasuki.errors import TooLateError
-from tasuki.rollout import AdminState, Reconciler, RouteJob, reconciler
+from tasuki.rollout import AdminState, Reconciler, RouteJob, intent, reconciler
 from tasuki.rollout.routing import routes
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.view.jobs import run_here
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_reconciler import deleting, leading, of_kind, outputs_of
 from tests.simulator.tenants import MODEL

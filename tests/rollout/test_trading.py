@@ -5,9 +5,9 @@ from functools import partial
 
 import pytest
 
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.background import trading
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.simulator.tenants import MODEL

@@ -10,9 +10,8 @@ from tasuki.forwarding import Page
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import ReplicaSet, Stamp
 from tasuki.place import single_failures
-from tasuki.rollout import AdminState, CellsRead, State
+from tasuki.rollout import AdminState, CellsRead, State, intent
 from tasuki.rollout.registers import stored_cells
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric

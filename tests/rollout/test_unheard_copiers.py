@@ -4,11 +4,10 @@ from itertools import pairwise
 
 import pytest
 
-from tasuki.rollout import packet_counts
+from tasuki.rollout import intent, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.operations.freshness import counts_age_s
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import small_clos
 from tests.simulator import tenants
 from tests.simulator.copies import CopyingWorld

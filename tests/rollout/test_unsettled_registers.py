@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from tasuki.rollout import intent
 from tasuki.rollout.routing.flips import release_to_run
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric

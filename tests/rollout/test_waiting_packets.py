@@ -8,13 +8,13 @@ from msgspec import structs
 
 from tasuki.forwarding import HangUp, NodeReport
 from tasuki.forwarding.messages import Invite, Rebind, Unbind
+from tasuki.rollout import intent
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.counts.packet_outs import with_unsent
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.view.observed import Observer
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across, take_a_lease
 from tests.rollout.test_drain_plan import ask_for

@@ -7,8 +7,7 @@ from itertools import product
 import pytest
 
 from tasuki.forwarding import NOT_DROPS
-from tasuki.rollout import DEFAULT_POLICY, AdminState, packet_counts
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY, AdminState, intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import ALLOWED_S, fail, lost_since
 from tests.simulator.tenants import MODEL

@@ -12,8 +12,7 @@ from dataclasses import replace
 
 from tasuki.errors import UnavailableError
 from tasuki.place import Occupancy
-from tasuki.rollout import RouteBatch, RouteJob, State, reconciler, waiting_for
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import RouteBatch, RouteJob, State, intent, reconciler, waiting_for
 from tests.simulator import tenants
 from tests.simulator.control import Leader
 from tests.simulator.promises import NO_DROPS, expect

@@ -13,8 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 
 from tasuki.fabric import Refusal
-from tasuki.rollout import Build, maintenance_progress, occupancy
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Build, intent, maintenance_progress, occupancy
 from tests.rollout.scenario import Scenario
 from tests.simulator import tenants
 from tests.support.exhaustive import can_be_carried, can_be_placed

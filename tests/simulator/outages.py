@@ -79,8 +79,10 @@ class OutageWorld(RegisterWorld):
     def _restore(self, backup: dict[str, bytes]) -> None:
         """Restores a backup from a while ago, unless that would give up something that was acknowledged."""
         saved, latest = ledger.load_state(backup), ledger.load_state(self.store.values)
-        wishes = [{n: (d.version, d.paused) for n, d in each.deployments.items()} for each in (saved, latest)]
-        if wishes[0] != wishes[1] or any(each.paused for each in saved.deployments.values()):
+        intents = [
+            {n: (d.version, d.paused) for n, d in each.deployments.items()} for each in (saved, latest)
+        ]
+        if intents[0] != intents[1] or any(each.paused for each in saved.deployments.values()):
             return
         self.note("! the store is restored")
         self._depose()

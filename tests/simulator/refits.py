@@ -13,12 +13,11 @@ from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.fabric.changes import limits_of, links_of
 from tasuki.place import Network
-from tasuki.rollout import State, maintenance_progress, reconciler
+from tasuki.rollout import State, intent, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines
 from tasuki.rollout.model.records import HomeRecord, unpack
 from tasuki.rollout.operations import deadlines
 from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
-from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError

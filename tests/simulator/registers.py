@@ -16,8 +16,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from tasuki.place import single_failures
-from tasuki.rollout import Build
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Build, intent
 from tests.simulator import stateful
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.failures import DURATIONS_S, Failure, Failures

@@ -11,8 +11,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import replace
 from functools import partial
 
-from tasuki.rollout import Generation
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Generation, intent
 from tests.simulator import tenants
 from tests.simulator.world import Weather, World
 from tests.simulator.writes import WritingWorld

@@ -7,8 +7,7 @@ The operator is often wrong: the machine is only cut off, and its hosts go on se
 import random
 from collections.abc import Callable
 
-from tasuki.rollout import Deployment
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Deployment, intent
 from tasuki.workload import clos
 from tests.simulator import tenants
 from tests.simulator.promises import PROGRESS, expect

@@ -9,11 +9,11 @@ from tasuki.control.domain.assignments import Assignments
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Phase
 from tasuki.place import Occupancy
-from tasuki.rollout import AdminState, Deployment, reconciler
+from tasuki.rollout import AdminState, Deployment, intent, reconciler
 from tasuki.rollout.admitting import fitting, place_jobs
+from tasuki.rollout.intent import releases
 from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import harms, router, routes
-from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric
@@ -78,7 +78,7 @@ def has_no_gate(patch):
     for module in (fitting, place_jobs):
         patch.setattr(module, "occupancy", lambda situation, besides: Occupancy())
     for check in ("gate", "room_faults"):
-        patch.setattr(intent, check, lambda *args, **options: ())
+        patch.setattr(releases, check, lambda *args, **options: ())
 
 
 def keeps_half_of_a_refusal(patch):

@@ -21,6 +21,7 @@ from tasuki.rollout import (
     Stage,
     State,
     Submission,
+    intent,
     maintenance_progress,
     reconciler,
     waiting_for,
@@ -28,7 +29,6 @@ from tasuki.rollout import (
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations.deadlines import OVERDUE
 from tasuki.rollout.registers import keeping
-from tasuki.rollout.wishes import intent
 from tasuki.wire.p4runtime.externs import BankKey
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError, Store

@@ -9,8 +9,7 @@ from structlog.testing import capture_logs
 
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.forwarding.feeds import take_feed
-from tasuki.rollout import Policy, Stage, hosts_of
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Policy, Stage, hosts_of, intent
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of

@@ -4,22 +4,25 @@ part          what it is for                                       read first
 `model`       all that is stored                                   `state`, `lifecycle`
 `view`        that, the nodes' reports, and what has been tried    `situation`, `jobs`
 `counts`      packets counted across restarts and failures         `accounts`, `losses`
+`registers`   who has a register's cells, and who must keep them   `keeping`, `quorums`
 `routing`     who needs new routes, and their way until they close `routes`, `generations`
-`wishes`      the gate, and every other change of what is wanted   `intent`
+`intent`      the gate, and every other change of what is wanted   `edits`, `releases`
 `hardware`    changes of the fabric, the machines or the software  `changes`
-`draining`    taking switches out of service, and back             `claims`, `switches`, `rehearsal`
+`rehearsing`  proof that a rollout or a drain can finish           `rehearsal`, `rollouts`
 `admitting`   from a request to its acknowledgement                `admission`, `fitting`, `placing`
-`background`  moves that nobody asked for                          `upkeep`
+`draining`    taking switches out of service, and back             `claims`, `switches`, `wanted_moves`
+`background`  carrying out moves, and improving splits and routes  `upkeep`
 `operations`  stops, restores, dry runs and statuses               `stopping`, `status`
 `planner`     one step, for the deployments in its `focus`
 `reconciler`  the state machine: an event goes in, and what to save, send, solve and answer comes out
 """
 
-from tasuki.rollout import reconciler
+from tasuki.rollout import intent, reconciler
 from tasuki.rollout.admitting.making_room import MoveForRoom
 from tasuki.rollout.admitting.submissions import Proposal, Requester, Submission
 from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.losses import Damage
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.model.deployment_records import (
     Build,
@@ -82,7 +85,6 @@ from tasuki.rollout.view.observed import Observed, Observer
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent, tenancy
 
 __all__ = [
     "DEFAULT_POLICY",

@@ -8,11 +8,11 @@ import pytest
 from tasuki.emulator.device import compiling, loading
 from tasuki.emulator.loader import Loader
 from tasuki.forwarding import Phase, Pipeline, Run
+from tasuki.rollout import intent
 from tasuki.rollout.model.generation_records import BufferingGroup
 from tasuki.rollout.routing import generations
 from tasuki.rollout.routing.configs import NodeConfigs
 from tasuki.rollout.routing.router import MOST_BYTECODE_PPS
-from tasuki.rollout.wishes import intent
 from tests.control.domain.rig import NODES, bank, line_routes, nodes_in_this_process, segment
 from tests.rollout.scenario import Scenario
 

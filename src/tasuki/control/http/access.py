@@ -29,9 +29,9 @@ from tasuki.digests import digest, digest_of_file
 from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
 from tasuki.json_text import as_utf8, reject_repeated_keys
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
-from tasuki.rollout import Deployment, Requester, Situation, State, version_key
+from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
+from tasuki.rollout.intent import repeats, tenancy
 from tasuki.rollout.model.deployment_records import Version
-from tasuki.rollout.wishes import intent, repeats, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring

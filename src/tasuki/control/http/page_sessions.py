@@ -17,7 +17,7 @@ from cachetools import TTLCache
 
 from tasuki.control.http import named_tokens, operator_tokens
 from tasuki.rollout import Requester, State
-from tasuki.rollout.wishes.tenancy import OPERATOR
+from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.wire.keyring import Keyring
 
 CODE_LASTS_S = 600

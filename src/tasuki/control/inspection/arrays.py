@@ -43,8 +43,8 @@ from tasuki.rollout.counts.counters import (
     take_checkpoints,
     write_off,
 )
+from tasuki.rollout.intent import repeats
 from tasuki.rollout.view.giving_up import is_gone
-from tasuki.rollout.wishes import repeats
 
 MOST_ATTEMPTS = 20
 LONGEST_WAIT_FOR_A_COPY_S = 3.0

@@ -16,10 +16,10 @@ from tasuki.control.persistence.store_room import require_room, room_for_deleted
 from tasuki.digests import digest
 from tasuki.entries.items import encode
 from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableError
-from tasuki.rollout import Deployment, Requester, Situation, State, version_key
+from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
+from tasuki.rollout.intent import trash
 from tasuki.rollout.model.deployment_records import Deleted, Remains
 from tasuki.rollout.model.heritage import HeritageChangedError
-from tasuki.rollout.wishes import intent, trash
 
 _LOOK_FOR_EXPIRED_EVERY_S = 60.0
 

@@ -20,10 +20,10 @@ from tasuki.control.p4runtime.switch import TenantSwitch, binding, deposed_midwa
 from tasuki.errors import ConflictError
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import Situation, State, version_key
+from tasuki.rollout import Situation, State, intent, version_key
+from tasuki.rollout.intent import repeats
 from tasuki.rollout.model.heritage import heritage_of_next
 from tasuki.rollout.reconciler import too_late
-from tasuki.rollout.wishes import intent, repeats
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable

@@ -22,7 +22,7 @@ from tasuki.control.p4runtime.switch import STALL_S, Controllers, Pipelines, Ten
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbitration
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout.wishes import tenancy
+from tasuki.rollout.intent import tenancy
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S, Relay

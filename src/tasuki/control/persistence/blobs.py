@@ -9,8 +9,8 @@ from cachetools import LRUCache
 
 from tasuki.entries.large_files import StoredDocument, texts_named_in
 from tasuki.rollout import AdminState, Release, State, Version, version_key
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.indexed import differences, inverted
-from tasuki.rollout.wishes import tenancy
 from tasuki.store import LeaderTerm
 
 CACHE_BYTES = 512 << 20

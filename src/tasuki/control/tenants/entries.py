@@ -42,8 +42,7 @@ from tasuki.errors import (
 )
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX
-from tasuki.rollout import Build, Deployment, Release, Situation
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import Build, Deployment, Release, Situation, intent
 from tasuki.split import tables_left_out
 from tasuki.store import LeaderTerm
 from tasuki.writes import (

@@ -11,8 +11,8 @@ from tasuki.control.views.fabric import CHARGED_RESOURCES
 from tasuki.fabric import Fabric, StageUse, pack, stage_use, sum_stage_use
 from tasuki.place import Bookings, ChainSegment, Placed, Placement, each_copy, reserve, single_failures
 from tasuki.rollout import Situation
+from tasuki.rollout.intent import growth
 from tasuki.rollout.operations.status import warnings_of_routes
-from tasuki.rollout.wishes import growth
 
 _USUAL_COPIES = 2
 

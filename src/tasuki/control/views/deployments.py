@@ -30,11 +30,11 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.counts.accounts import packets_of, queued_messages
 from tasuki.rollout.hardware.changes import safe_mtu_bytes
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
 from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.view.situation import Counted
-from tasuki.rollout.wishes import tenancy
 
 COUNTS_LAST_S = 0.25
 

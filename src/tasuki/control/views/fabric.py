@@ -9,8 +9,8 @@ from tasuki.fabric import Fabric, Reason, StageUse, SwitchModel, dump_fabric
 from tasuki.forwarding import NodeReport
 from tasuki.place import reserve
 from tasuki.rollout import AdminState, Situation, State, maintenance_progress
+from tasuki.rollout.intent import growth
 from tasuki.rollout.registers.stakes import registers_at_stake
-from tasuki.rollout.wishes import growth
 from tasuki.wire.directory import Directory
 
 CHARGED_RESOURCES: tuple[api.Resource, ...] = ("table_slots", "sram_blocks", "tcam_blocks", "registers")

@@ -9,9 +9,9 @@ from typing import get_args
 from tasuki import api
 from tasuki.errors import InputError
 from tasuki.rollout import State, TimelineEvent
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import ROUTINE_EVENTS, WRITE_EVENT
-from tasuki.rollout.wishes import tenancy
 
 REPEATS_WITHIN_S = 300.0
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from tasuki.place.bookings import Bookings
 from tasuki.place.making_room.moves import move_aside
 from tasuki.place.making_room.negotiation import negotiate
-from tasuki.place.making_room.wishes import Wishes
+from tasuki.place.making_room.preemption import Preemptor
 from tasuki.place.model import Chain, Occupancy, Placed, Placement
 from tasuki.place.network import Network
 from tasuki.place.placing import thorough_ms
@@ -60,14 +60,14 @@ def make_room(
     effort = PlacingEffort(min(most_ms, _SEARCHES * thorough_ms(network)))
     search, starts = (move_aside, 1) if bookings.running else (negotiate, _NEGOTIATIONS)
     for start in range(starts):
-        wishes = Wishes(network, bookings, avoid, seed + _SEEDS_APART * start, effort)
+        preemptor = Preemptor(network, bookings, avoid, seed + _SEEDS_APART * start, effort)
         try:
-            steps = search(wishes, chain, fixed or Occupancy(), other_splits or {})
+            steps = search(preemptor, chain, fixed or Occupancy(), other_splits or {})
         finally:
             bookings.restore(before)
-        if steps is not None or effort.is_spent or not wishes.failures:
+        if steps is not None or effort.is_spent or not preemptor.failures:
             break
     if steps is None:
-        return NoRoom({name: wishes.last_room[name] for name, _ in wishes.failures.most_common()})
+        return NoRoom({name: preemptor.last_room[name] for name, _ in preemptor.failures.most_common()})
     *moves, (_, placement) = steps
     return RoomMade(tuple(moves), placement)

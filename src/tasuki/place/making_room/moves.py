@@ -1,9 +1,9 @@
 """Makes room on a running fabric, where a deployment holds its old room until it runs in its new one.
 
-Spare copies are tried first, since they open pinned switches and displace nobody. Otherwise the chain makes a
-*wish* for some room (see `wishes.py`), that room is claimed, and each deployment in the way
+Spare copies are tried first, since they open pinned switches and displace nobody. Otherwise the chain plans a
+*preemption* of some room (see `preemption.py`), that room is claimed, and each deployment in the way
 is placed again around the claim. A deployment that finds no place may make room for itself in the same
-manner. If it still cannot move, everything is undone and the chain makes another wish.
+manner. If it still cannot move, everything is undone and the chain tries another.
 
 Every move is an ordinary transition, valid once the moves before it have finished. So carrying them out in
 order loses nothing, and stopping after any of them leaves every deployment whole.
@@ -16,7 +16,7 @@ from dataclasses import replace
 
 from tasuki.fabric import sum_stage_use
 from tasuki.place.gate import gate
-from tasuki.place.making_room.wishes import Resource, RoomRequest, Wish, Wishes, new_copies
+from tasuki.place.making_room.preemption import Preemption, Preemptor, Resource, RoomRequest, new_copies
 from tasuki.place.model import (
     TOLERANCE_MBPS,
     Chain,
@@ -31,28 +31,28 @@ from tasuki.place.reserve import charge_of
 from tasuki.place.routes import Loads, loads_by_sender
 
 _DEPTHS = (0, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3)
-"""For each wish of the newcomer, how many deployments in a row may make room for one another behind it."""
+"""For each of the newcomer's preemptions, how many deployments in a row may make room behind it."""
 
-_WISHES_PER_DEPLOYMENT = 2
-_WISHES_OF_OTHERS = 2
+_PREEMPTIONS_PER_DEPLOYMENT = 2
+_PREEMPTIONS_OF_OTHERS = 2
 _MOST_TRIED_FOR_A_LINK = 3
 _PART_GIVEN_UP = 1 / 3
 
 
 def move_aside(
-    wishes: Wishes, chain: Chain, fixed: Occupancy, other_splits: Mapping[str, Sequence[Chain]]
+    preemptor: Preemptor, chain: Chain, fixed: Occupancy, other_splits: Mapping[str, Sequence[Chain]]
 ) -> list[Placed] | None:
     """Returns the moves of others in order, and last the chain's own placement."""
-    mover = _Mover(wishes, other_splits)
-    request = RoomRequest(chain, wishes.bookings.release(chain.name), fixed)
-    depths = _DEPTHS[: _WISHES_PER_DEPLOYMENT * len(wishes.bookings.placed)]
+    mover = _Mover(preemptor, other_splits)
+    request = RoomRequest(chain, preemptor.bookings.release(chain.name), fixed)
+    depths = _DEPTHS[: _PREEMPTIONS_PER_DEPLOYMENT * len(preemptor.bookings.placed)]
     return mover.steps if mover.unpin_for(request) or mover.displace_for(request, depths) else None
 
 
 class _Mover:
-    def __init__(self, wishes: Wishes, other_splits: Mapping[str, Sequence[Chain]]) -> None:
-        self._wishes = wishes
-        self._bookings = wishes.bookings
+    def __init__(self, preemptor: Preemptor, other_splits: Mapping[str, Sequence[Chain]]) -> None:
+        self._preemptor = preemptor
+        self._bookings = preemptor.bookings
         self._other_splits = other_splits
         self.steps: list[Placed] = []
 
@@ -65,14 +65,14 @@ class _Mover:
         fixed = request.fixed.plus(self._bookings.occupancy_of(request.old))
         pinning = [placed for placed in before.values() if only_copies(*placed)]
         for chain, old in sorted(pinning, key=lambda placed: charge_of(placed[0])):
-            if self._wishes.effort.is_spent:
+            if self._preemptor.effort.is_spent:
                 break
             self._bookings.release(chain.name)
-            if (spared := self._wishes.unpinned(RoomRequest(chain, (chain, old), fixed), old)) is None:
+            if (spared := self._preemptor.unpinned(RoomRequest(chain, (chain, old), fixed), old)) is None:
                 self._bookings.book(chain, old)
                 continue
             self._book(chain, spared)
-            if placement := self._wishes.in_free_room(request):
+            if placement := self._preemptor.in_free_room(request):
                 self._book(request.chain, placement)
                 return True
         self._bookings.restore(before)
@@ -80,46 +80,46 @@ class _Mover:
         return False
 
     def displace_for(self, request: RoomRequest, depths: Sequence[int]) -> bool:
-        """Makes a wish for each depth, until all who are in the way of one can move, and books that.
+        """Tries a preemption for each depth, until all who are in the way of one can move, and books that.
 
-        If there is no such wish it changes nothing.
+        If there is none it changes nothing.
         """
         before, steps_before = dict(self._bookings.placed), len(self.steps)
         for depth in depths:
-            wish = None if self._wishes.effort.is_spent else self._wishes.make(request)
-            if wish is None:
+            preemption = None if self._preemptor.effort.is_spent else self._preemptor.make(request)
+            if preemption is None:
                 break
-            if self._clear(request, wish, depth) and self._may_book(request, wish.placement):
-                self._book(request.chain, wish.placement)
+            if self._clear(request, preemption, depth) and self._may_book(request, preemption.placement):
+                self._book(request.chain, preemption.placement)
                 return True
             self._bookings.restore(before)
             del self.steps[steps_before:]
         return False
 
-    def _clear(self, request: RoomRequest, wish: Wish, depth: int) -> bool:
-        """Moves deployments until the wish's stages, links and route entries are free."""
-        wanted = _beyond(request.old, (request.chain, wish.placement))
+    def _clear(self, request: RoomRequest, preemption: Preemption, depth: int) -> bool:
+        """Moves deployments until the preemption's stages, links and route entries are free."""
+        wanted = _beyond(request.old, (request.chain, preemption.placement))
         room = request.claim.room.plus(wanted) if request.claim else wanted
         fixed = request.fixed.plus(self._bookings.occupancy_of(request.old))
 
-        for name in sorted(wish.in_the_way, key=lambda name: -self._wishes.failures[name]):
+        for name in sorted(preemption.in_the_way, key=lambda name: -self._preemptor.failures[name]):
             # The deployment may have moved already, to make room for an earlier one.
             present = {(segment.id, copy.switch) for segment, copy in each_copy(self._bookings.placed[name])}
-            vacate = frozenset(present & wish.in_the_way[name])
+            vacate = frozenset(present & preemption.in_the_way[name])
             if vacate and not self._move(name, fixed, Claim(room, vacate), depth):
                 for _, switch in vacate:
-                    self._wishes.penalise(switch)
+                    self._preemptor.penalise(switch)
                 return False
 
-        while overbooked := self._first_overbooked(request, wish.placement, wanted, fixed):
+        while overbooked := self._first_overbooked(request, preemption.placement, wanted, fixed):
             if not self._relieve(overbooked, fixed, room, depth):
-                self._wishes.penalise(overbooked)
+                self._preemptor.penalise(overbooked)
                 return False
         return True
 
     def _relieve(self, resource: Resource, fixed: Occupancy, room: Occupancy, depth: int) -> bool:
         """Has one user of a link or of route entries leave the claimed room, or else use a good deal less."""
-        users = self._wishes.users_of(resource)[:_MOST_TRIED_FOR_A_LINK]
+        users = self._preemptor.users_of(resource)[:_MOST_TRIED_FOR_A_LINK]
         for name in users:
             if self._move(name, fixed, Claim(room), depth):
                 return True
@@ -130,7 +130,7 @@ class _Mover:
 
     def _leaving_part(self, resource: Resource, name: str, fixed: Occupancy, room: Occupancy) -> Occupancy:
         """Changes the claimed room so that a deployment may keep a part of what it uses of one resource."""
-        fabric, taken = self._wishes.network.fabric, fixed.plus(self._bookings.occupancy())
+        fabric, taken = self._preemptor.network.fabric, fixed.plus(self._bookings.occupancy())
         _, placement = self._bookings.placed[name]
         if isinstance(resource, str):
             free = fabric.switches[resource].model.route_entries - taken.route_entries[resource]
@@ -145,15 +145,15 @@ class _Mover:
         self, request: RoomRequest, placement: Placement, wanted: Occupancy, fixed: Occupancy
     ) -> Resource | None:
         """The transition must fit beside the others, and the placement by itself beside the claim too."""
-        overbooked = self._wishes.first_overbooked(wanted, fixed)
+        overbooked = self._preemptor.first_overbooked(wanted, fixed)
         if overbooked or request.claim is None:
             return overbooked
         steady = Occupancy(load=placement.load, route_entries=placement.route_entries)
-        return self._wishes.first_overbooked(steady, request.fixed.plus(request.claim.room))
+        return self._preemptor.first_overbooked(steady, request.fixed.plus(request.claim.room))
 
     def _move(self, name: str, fixed: Occupancy, claim: Claim, depth: int) -> bool:
         """Places a deployment again round a claim: as it is, in another split, or by making room in turn."""
-        if self._wishes.effort.is_spent:
+        if self._preemptor.effort.is_spent:
             return False
         old = self._bookings.placed[name]
         self._bookings.release(name)
@@ -164,21 +164,25 @@ class _Mover:
         request = RoomRequest(chain, old, fixed, claim)
         others = self._other_splits.get(name, ())
         for split in (chain, *(other for other in others if other.metadata_bytes <= chain.metadata_bytes)):
-            if placement := self._wishes.in_free_room(replace(request, chain=split)):
+            if placement := self._preemptor.in_free_room(replace(request, chain=split)):
                 self._book(split, placement)
                 return True
-        if depth and self._bookings.placed and self.displace_for(request, [depth - 1] * _WISHES_OF_OTHERS):
+        if (
+            depth
+            and self._bookings.placed
+            and self.displace_for(request, [depth - 1] * _PREEMPTIONS_OF_OTHERS)
+        ):
             return True
-        self._wishes.failures[name] += 1
+        self._preemptor.failures[name] += 1
         self._bookings.book(*old)
         return False
 
     def _may_book(self, request: RoomRequest, placement: Placement) -> bool:
-        """Has the gate check a wish beside everything, and makes sure that its switches can be loaded."""
-        others = self._wishes.site_beside_all(request).others
+        """Has the gate check a placement beside everything, and makes sure its switches can be loaded."""
+        others = self._preemptor.site_beside_all(request).others
         if not others.pinned.isdisjoint(new_copies((request.chain, placement), request.old)):
             return False
-        return not gate(self._wishes.network.fabric, request.chain, placement, others, serving=request.old)
+        return not gate(self._preemptor.network.fabric, request.chain, placement, others, serving=request.old)
 
     def _book(self, chain: Chain, placement: Placement) -> None:
         self._bookings.book(chain, placement)

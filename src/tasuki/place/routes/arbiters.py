@@ -98,7 +98,7 @@ class _Bans(NamedTuple):
         return _Bans(self.owners_half | other.owners_half, self.standbys_half | other.standbys_half)
 
 
-def _wishes(fabric: Fabric, writes: Path) -> list[_Bans]:
+def _preferences(fabric: Fabric, writes: Path) -> list[_Bans]:
     """Lists what would make each failure harmless, in the order of `Exposure.badness`."""
     owner, standby = writes[0], writes[-1]
     against_stops, against_divisions = list[_Bans](), list[_Bans]()
@@ -108,19 +108,19 @@ def _wishes(fabric: Fabric, writes: Path) -> list[_Bans]:
         if owner not in group.nodes:
             against_stops.append(_Bans(owners_half=group.nodes))
         if standby not in group.nodes:
-            wishes = against_stops if owner in group.nodes else against_divisions
-            wishes.append(_Bans(standbys_half=group.nodes))
+            preferences = against_stops if owner in group.nodes else against_divisions
+            preferences.append(_Bans(standbys_half=group.nodes))
     return against_stops + against_divisions
 
 
 def _by_a_switch(finder: Pathfinder, writes: Path, may_serve: HasRoom) -> Witness | None:
-    """Grants each wish in turn that still leaves some switch in reach of both holders."""
+    """Follows each preference in turn that still leaves some switch in reach of both holders."""
     ends, bans = (writes[0], writes[-1]), _Bans()
     if (arbiter := _nearest_arbiter(finder, ends, bans, may_serve)) is None:
         return None
-    for wish in _wishes(finder.view.network.fabric, writes):
-        if other := _nearest_arbiter(finder, ends, bans.plus(wish), may_serve):
-            arbiter, bans = other, bans.plus(wish)
+    for preference in _preferences(finder.view.network.fabric, writes):
+        if other := _nearest_arbiter(finder, ends, bans.plus(preference), may_serve):
+            arbiter, bans = other, bans.plus(preference)
     halves = []
     for holder, banned in zip(ends, bans, strict=True):
         choices = Obstacles.of_links(writes, banned), Obstacles(banned)

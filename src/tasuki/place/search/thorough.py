@@ -132,7 +132,7 @@ class _Search:
         noise = _NOISE * random.random((len(self._segments), len(self._network.switches)))
         self._reluctance_for_extras = 1
         if site.contest and (penalties := [*site.contest.switch_penalties.values()]):
-            # Deployments that fight over room can go round in circles, unless their wishes vary.
+            # Deployments that fight over room can go round in circles, unless their choices vary.
             noise *= 1 + _NOISE_PER_PENALTY * max(penalties) * random.random()
             self._reluctance_for_extras = int(random.integers(1, 5))
         # Infinite where a segment can have no copy, whatever else is chosen. Failures to pack add to that.

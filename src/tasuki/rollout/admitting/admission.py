@@ -12,19 +12,20 @@ from typing import Any, NamedTuple
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import lacks_room
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.attempts import Proposing, Storing
 from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.retries import CutShort, SearchLog
 from tasuki.rollout.admitting.submissions import Proposal, Submission
+from tasuki.rollout.intent import tenancy
+from tasuki.rollout.intent.fairness import quota_of
 from tasuki.rollout.model.deployment_records import Receipt
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next, require_heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import ForJob, MergeJob, Outcome, Prepared, Procedure, until
 from tasuki.rollout.view.situation import Situation, in_words
-from tasuki.rollout.wishes import intent, tenancy
-from tasuki.rollout.wishes.fairness import quota_of
 
 
 class _Basis(NamedTuple):

@@ -12,6 +12,7 @@ from functools import partial
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.drafts import Unfinished
 from tasuki.rollout.admitting.fitting import Fitter, worth_making_room_for
 from tasuki.rollout.admitting.making_room import Decide
@@ -19,14 +20,14 @@ from tasuki.rollout.admitting.overtaking import let_a_near_flip_pass
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.retries import SearchLog
 from tasuki.rollout.admitting.submissions import Proposal, Subject, Submission
+from tasuki.rollout.intent import tenancy
+from tasuki.rollout.intent.fairness import quota_of
 from tasuki.rollout.model.deployment_records import Build
 from tasuki.rollout.model.heritage import require_heritage
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent, tenancy
-from tasuki.rollout.wishes.fairness import quota_of
 
 
 class _MoveUnderWayError(UnavailableError):

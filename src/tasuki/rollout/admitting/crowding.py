@@ -8,13 +8,14 @@ from tasuki.place import Chain, first_limits
 from tasuki.place.hosts import Site, idle_share_is_low
 from tasuki.place.hosts.room import KEPT_IDLE_SHARE
 from tasuki.place.scraps import hosts_wanted, plan_carving
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.queue import Rank, SlotQueue
+from tasuki.rollout.intent import layouts
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.view.fullness import idle_switches, is_crowded
 from tasuki.rollout.view.jobs import Outcome, Procedure
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent, layouts
 from tasuki.split import Carving
 
 _FEWEST_IN_A_BURST = 4

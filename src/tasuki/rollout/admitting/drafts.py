@@ -12,6 +12,7 @@ from dataclasses import replace
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
+from tasuki.rollout import intent
 from tasuki.rollout.admitting import hosts_first
 from tasuki.rollout.admitting.making_room import Decide
 from tasuki.rollout.admitting.placing import Placer
@@ -20,7 +21,6 @@ from tasuki.rollout.model.deployment_records import Build
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.jobs import Compiled, Draft, ForBlobs, Procedure
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 
 class _DraftWasWrongError(Exception):

@@ -19,6 +19,7 @@ from tasuki.rollout.admitting.drafts import Unfinished, is_worth_a_draft
 from tasuki.rollout.admitting.making_room import RoomMaker
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.submissions import Subject
+from tasuki.rollout.intent.growth import room_left
 from tasuki.rollout.model.deployment_records import Build, Deployment
 from tasuki.rollout.model.heritage import Heritage, heritage_of_next, require_heritage
 from tasuki.rollout.model.state import State, version_key
@@ -28,7 +29,6 @@ from tasuki.rollout.view.jobs import Compiled, CompileJob, Draft, ForJob, Proced
 from tasuki.rollout.view.misfits import is_outgrown
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.growth import room_left
 from tasuki.split import Limits
 
 Fitted = TypeVar("Fitted")

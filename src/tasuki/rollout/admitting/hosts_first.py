@@ -12,11 +12,11 @@ from tasuki.place.transit import backbone
 from tasuki.rollout.admitting import loading_first
 from tasuki.rollout.admitting.place_jobs import place_job
 from tasuki.rollout.admitting.submissions import Subject
+from tasuki.rollout.intent.fairness import quota_of
+from tasuki.rollout.intent.growth import reserve_faults
 from tasuki.rollout.model.deployment_records import Build, Release
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.fairness import quota_of
-from tasuki.rollout.wishes.growth import reserve_faults
 
 
 def begin_outage(situation: Situation, subject: Subject, build: Build) -> Procedure[None]:

@@ -14,6 +14,7 @@ from itertools import islice
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_for_giving_way
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.candidates import Candidates, try_out
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.obstacles import Obstacle
@@ -22,7 +23,6 @@ from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, until
 from tasuki.rollout.view.occupancies import occupancy_without
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 from tasuki.split import Limits
 
 Decide = Callable[[Build, Situation, Placement], State | Refusal]

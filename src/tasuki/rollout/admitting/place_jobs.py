@@ -11,6 +11,11 @@ from tasuki.place import (
     lacks_room,
 )
 from tasuki.place.transit import backbone
+from tasuki.rollout import intent
+from tasuki.rollout.intent import layouts
+from tasuki.rollout.intent.fairness import quota_of
+from tasuki.rollout.intent.growth import reserve_faults
+from tasuki.rollout.intent.pins import pin_faults, pins_in_the_way
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.policy import Policy
 from tasuki.rollout.model.room import stale_switches
@@ -20,10 +25,6 @@ from tasuki.rollout.view.jobs import PlaceJob
 from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent, layouts
-from tasuki.rollout.wishes.fairness import quota_of
-from tasuki.rollout.wishes.growth import reserve_faults
-from tasuki.rollout.wishes.pins import pin_faults, pins_in_the_way
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,6 +18,7 @@ from tasuki.rollout.admitting.candidates import Candidate, Candidates, try_out, 
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
 from tasuki.rollout.admitting.queue import Rank, SlotQueue
 from tasuki.rollout.admitting.retries import PlacementSearch, Races, SearchLog, UndrainableSwitches
+from tasuki.rollout.intent.layouts import lay_out_again
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State
@@ -25,7 +26,6 @@ from tasuki.rollout.routing import rest
 from tasuki.rollout.view import fullness
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.layouts import lay_out_again
 
 Decide = Callable[[Situation, Placement], State | Refusal]
 

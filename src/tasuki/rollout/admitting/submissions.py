@@ -7,7 +7,9 @@ from tasuki.fabric import Reason, Service
 from tasuki.place import (
     Placement,
 )
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.making_room import MoveForRoom
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
 from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.heritage import Heritage
@@ -15,7 +17,6 @@ from tasuki.rollout.model.records import TokenRole
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent, tenancy
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,6 +14,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement, lacks_room
 from tasuki.place.scraps import fills_a_switch
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
 from tasuki.rollout.admitting.submissions import subject_of
@@ -24,7 +25,6 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.view import fullness
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, in_worker
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 _WHY = "Copies move closer together, so that idle switches are left for drains."
 

@@ -18,6 +18,7 @@ from functools import partial
 from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement
 from tasuki.rollout.draining.switches import reserve_detours
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -30,7 +31,6 @@ from tasuki.rollout.routing.rest import is_stalled
 from tasuki.rollout.routing.schedule import Schedule, merged
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 _TAKES_ROOM = "It takes the room of a rollout that could not go on either."
 _GIVES_WAY = "It gives its room to another rollout, since neither could go on."

@@ -12,6 +12,7 @@ from functools import partial
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Placement, first_limits, lacks_room
+from tasuki.rollout import intent
 from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.making_room import RoomPlan
@@ -41,7 +42,6 @@ from tasuki.rollout.routing import pace, rest, spares
 from tasuki.rollout.view.budget import Budget, generations_to_reprogram
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in this many."""

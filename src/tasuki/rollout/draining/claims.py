@@ -26,6 +26,7 @@ from tasuki.rollout.draining.switches import (
     reserve_detours,
 )
 from tasuki.rollout.hardware import restarts
+from tasuki.rollout.intent import fairness
 from tasuki.rollout.model.indexed import keys_where
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, unsettled_deployments
@@ -39,7 +40,6 @@ from tasuki.rollout.view.budget import generations_to_reprogram
 from tasuki.rollout.view.giving_up import said_off
 from tasuki.rollout.view.jobs import ForSlice, Procedure, in_worker
 from tasuki.rollout.view.situation import Situation, in_words
-from tasuki.rollout.wishes import fairness
 
 
 @keys_where

@@ -13,6 +13,7 @@ from tasuki.rollout.draining.garbage import being_collected
 from tasuki.rollout.hardware import departures, restarts
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.hardware.reprogramming import order_pipeline
+from tasuki.rollout.intent import fairness
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
 from tasuki.rollout.registers import keeping
@@ -22,7 +23,6 @@ from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import fairness
 
 
 def advance(situation: Situation, *, may_take: bool = True) -> None:

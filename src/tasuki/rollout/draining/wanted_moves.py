@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.place import lacks_a_spare
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.indexed import mapped
@@ -15,7 +16,6 @@ from tasuki.rollout.routing import rest, spares
 from tasuki.rollout.routing.drain_plan import flips_before_it_moves
 from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 
 def wanted_moves(situation: Situation) -> dict[str, ReleaseMove]:

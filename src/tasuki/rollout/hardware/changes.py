@@ -22,6 +22,7 @@ from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
 from tasuki.place import Network, reserve
+from tasuki.rollout import intent
 from tasuki.rollout.counts import accounts, losses
 from tasuki.rollout.hardware import departures
 from tasuki.rollout.hardware.departures import Departure, Wait
@@ -50,7 +51,6 @@ from tasuki.rollout.view.misfits import (
     shrinking_switches,
 )
 from tasuki.rollout.view.situation import Situation, in_words
-from tasuki.rollout.wishes import intent
 
 
 def topology_of(situation: Situation) -> Topology:

@@ -13,11 +13,11 @@ from dataclasses import dataclass, field, replace
 from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.hardware import departures, outages, restarts
 from tasuki.rollout.hardware.departures import Departure
+from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.rollout.model.records import HomeRecord, MachineRecord
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.tenancy import OPERATOR
 from tasuki.software import SoftwareVersion
 
 

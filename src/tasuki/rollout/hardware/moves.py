@@ -15,6 +15,7 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Reason
+from tasuki.rollout import intent
 from tasuki.rollout.hardware import changes, departures, outages
 from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.lifecycle import AdminState
@@ -23,7 +24,6 @@ from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.registers import standbys
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation, in_words
-from tasuki.rollout.wishes import intent
 
 
 def begin(given: Situation, move: NodeMove, *, last_device_id: int) -> State:

@@ -8,10 +8,10 @@ from collections.abc import Collection
 from dataclasses import replace
 
 from tasuki.errors import ConflictError
+from tasuki.rollout import intent
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.giving_up import maintenance_of, nodes_on
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 
 def say_off(given: Situation, machine: str, author: str) -> State:

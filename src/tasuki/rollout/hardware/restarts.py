@@ -13,6 +13,7 @@ import math
 from collections import defaultdict
 from dataclasses import replace
 
+from tasuki.rollout import intent
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
@@ -21,7 +22,6 @@ from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.routing.riding_out import needs_fresh_routes
 from tasuki.rollout.view.giving_up import is_given_up
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 
 def may_restart(state: State, machine: MachineRecord) -> bool:

@@ -425,7 +425,7 @@ class Remains:
 
 @dataclass(frozen=True, slots=True)
 class Deleted:
-    """A deletion that can still be undone: see `wishes/trash.py`."""
+    """A deletion that can still be undone: see `intent/trash.py`."""
 
     tenant: str
     author: str

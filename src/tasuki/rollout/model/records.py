@@ -179,7 +179,7 @@ class OperatorToken:
 
 @dataclass(frozen=True, slots=True)
 class NamedToken:
-    """A further token of a tenant or of the operator, kept as `OWNER/NAME`: see `wishes/tokens.py`."""
+    """A further token of a tenant or of the operator, kept as `OWNER/NAME`: see `intent/tokens.py`."""
 
     sha256: str
     owners_sha256: str

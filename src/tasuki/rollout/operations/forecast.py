@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, lacks_room
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.making_room import RoomPlan
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
@@ -19,6 +20,7 @@ from tasuki.rollout.draining.claims import claim
 from tasuki.rollout.draining.necessities import needs_by_switch
 from tasuki.rollout.draining.patience import is_overruled
 from tasuki.rollout.draining.wanted_moves import wanted_moves
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
@@ -31,7 +33,6 @@ from tasuki.rollout.routing.phases import phases_of
 from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker, run_here
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent, tenancy
 
 _USUAL_GENERATION_S = 0.15
 """How long it takes to install a generation and flip to it, until some edit has been timed."""

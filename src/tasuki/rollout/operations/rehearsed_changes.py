@@ -19,10 +19,12 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import NetworkView
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.draining.wanted_moves import wanted_moves
 from tasuki.rollout.hardware import changes, restarts
+from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.rollout.model.count_records import Tallies
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.generation_records import Stage
@@ -54,8 +56,6 @@ from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
-from tasuki.rollout.wishes.tenancy import OPERATOR
 from tasuki.split import Limits
 
 _MOST_REHEARSALS = 4

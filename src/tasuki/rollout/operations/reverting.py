@@ -9,11 +9,11 @@ from collections.abc import Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 
+from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.deployment_records import Deployment, Version
 from tasuki.rollout.model.history import skip_numbers
 from tasuki.rollout.model.indexed import IndexedTable
 from tasuki.rollout.model.state import State, TenantToken, TimelineEvent
-from tasuki.rollout.wishes import tenancy
 
 
 def keep_history(state: State, replaced: State, *, is_later: bool, now_s: float) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from tasuki.fabric import Refusal
 from tasuki.place import Attempt, first_limits, next_limits, refusal_of
+from tasuki.rollout import intent
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
 from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -16,7 +17,6 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.view.jobs import Compiled, CompileJob
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
 
 Compiler = Callable[[CompileJob], Compiled | Refusal]
 

@@ -18,6 +18,7 @@ from dataclasses import dataclass, replace
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Routing, is_overloaded
 from tasuki.rollout.hardware import changes
+from tasuki.rollout.intent.pins import in_words_for
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.obstacles import Obstacle
@@ -31,7 +32,6 @@ from tasuki.rollout.routing.schedule import Schedule, merged
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.pins import in_words_for
 
 
 @dataclass(frozen=True, slots=True)

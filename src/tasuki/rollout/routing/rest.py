@@ -139,7 +139,7 @@ def _unblock(draft: Situation) -> None:
 def unhealed(situation: Situation) -> set[str]:
     """Name the nodes that are down or that a failure has left blocked, and the links that are held down.
 
-    A switch under maintenance is away by the operator's wish, and is not expected back.
+    A switch under maintenance is away at the operator's request, and is not expected back.
     """
     state = situation.state
     return {*situation.observed.down, *state.nodes.blocked, *state.hold_downs} - state.requested()

@@ -25,11 +25,11 @@ from tasuki.control.leading.cells_for_backups import store_all_registers
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.rollout import DEFAULT_POLICY, KEPT_EVENTS, Situation, reconciler, waiting_for
+from tasuki.rollout.intent import repeats, tenancy
+from tasuki.rollout.intent.fairness import DeploymentQuota
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import KEPT_WRITE_EVENTS
 from tasuki.rollout.operations import stopping
-from tasuki.rollout.wishes import repeats, tenancy
-from tasuki.rollout.wishes.fairness import DeploymentQuota
 
 _STOP_WITHOUT_CONTROLLERS_S = 10.0
 _STOP_ANSWERS_WITHIN_S = DEFAULT_POLICY.answer_within_s

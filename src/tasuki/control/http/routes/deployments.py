@@ -14,8 +14,8 @@ from tasuki.control.http.polls import LONGEST_POLL_S
 from tasuki.control.leading import deleting
 from tasuki.control.leading.files import Files
 from tasuki.entries.large_files import as_sent
-from tasuki.rollout import Deployment, Situation
-from tasuki.rollout.wishes import intent, repeats, tenancy
+from tasuki.rollout import Deployment, Situation, intent
+from tasuki.rollout.intent import repeats, tenancy
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 

@@ -32,7 +32,7 @@ from tasuki.entries.contents import Columns
 from tasuki.entries.documents import dump_rows
 from tasuki.errors import InputError, NotFoundError
 from tasuki.p4.faults import unknown
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import intent
 from tasuki.writes.rates import MOST_CHARGED_FOR_A_LISTING, ROWS_OF_A_RUN_FOR_AN_UPDATE
 
 router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=SubmissionRoute)

@@ -13,9 +13,9 @@ from tasuki.errors import InputError
 from tasuki.fabric import load_fabric
 from tasuki.rollout import reconciler
 from tasuki.rollout.hardware import changes
+from tasuki.rollout.intent import repeats
 from tasuki.rollout.model.records import HomeRecord, unpack
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.wishes import repeats
 
 
 class _FabricRoute(OperatorRoute):

@@ -11,10 +11,10 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, hold_until
 from tasuki.errors import ConflictError
-from tasuki.rollout import Situation, State, reconciler
+from tasuki.rollout import Situation, State, intent, reconciler
+from tasuki.rollout.intent import repeats
 from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tasuki.rollout.registers.stakes import registers_at_stake
-from tasuki.rollout.wishes import intent, repeats
 
 router = APIRouter(prefix="/v1/maintenance", tags=["maintenance"], route_class=OperatorRoute)
 

@@ -23,10 +23,10 @@ from tasuki.entries.edits import Returned, SetAside
 from tasuki.entries.items import encode
 from tasuki.entries.rewriting import updates_for
 from tasuki.errors import ConflictError
-from tasuki.rollout import Deployment, Situation, State
+from tasuki.rollout import Deployment, Situation, State, intent
+from tasuki.rollout.intent import repeats, trash
 from tasuki.rollout.model.deployment_records import Remains
 from tasuki.rollout.model.state import version_key
-from tasuki.rollout.wishes import intent, repeats, trash
 from tasuki.writes import Write
 
 

@@ -30,10 +30,9 @@ from tasuki.control.leading.submitting import Submitted, dry_run, submit
 from tasuki.digests import digest, digest_of_file
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
-from tasuki.rollout import Proposal, Submission, reconciler, version_key
+from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
 from tasuki.rollout.model.deployment_records import EntriesChange, Receipt
 from tasuki.rollout.model.guards import GuardRecord
-from tasuki.rollout.wishes import intent
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
 plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=SubmissionRoute)

@@ -12,7 +12,7 @@ from tasuki.control.http.access import Context, OperatorRoute, derived_tokens
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant
-from tasuki.rollout.wishes import repeats, tenancy
+from tasuki.rollout.intent import repeats, tenancy
 
 router = APIRouter(prefix="/v1/tenants", tags=["tenants"], route_class=OperatorRoute)
 

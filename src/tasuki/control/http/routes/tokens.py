@@ -11,10 +11,10 @@ from tasuki.control.http.access import Context, GuardedRoute, RequestContext, de
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, ForbiddenError, NotFoundError
 from tasuki.rollout import Situation, State
+from tasuki.rollout.intent import repeats, tokens
+from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.model.retention import owner_of_author
-from tasuki.rollout.wishes import repeats, tokens
-from tasuki.rollout.wishes.tenancy import OPERATOR
 
 router = APIRouter(prefix="/v1/tokens", tags=["tenants"], route_class=GuardedRoute)
 

@@ -141,7 +141,7 @@ static void fill_blocks(Builder *self, const u32 *numbers, u32 count) {
 
 enum { WANTS_0, WANTS_1, TAKES_EITHER };
 
-static inline u32 wish_of(const Table *table, u32 number, u32 position) {
+static inline u32 want_of(const Table *table, u32 number, u32 position) {
     const u64 *row = row_of(table, number);
     u64 word = position / 64, first = row[word] >> position % 64, second = row[table->key_words + word] >> position % 64;
     bool cares = word < table->masked_words ? first & 1 : first == second && bounds_word(table, row, word);
@@ -154,12 +154,12 @@ static bool choose_bit(Builder *self, const u32 *numbers, u32 count, u32 *chosen
     for (u32 i = 0; i < SAMPLES; i++)
         sampled[i] = numbers[draw_below(self, count)];
     for (u32 bit = 4 * self->position_count; bit--;) {
-        u32 position = self->positions[bit / 4] + bit % 4, wishes[3] = {0};
+        u32 position = self->positions[bit / 4] + bit % 4, wants[3] = {0};
         for (u32 i = 0; i < SAMPLES; i++)
-            wishes[wish_of(self->table, sampled[i], position)]++;
+            wants[want_of(self->table, sampled[i], position)]++;
         /* Fewer rows ignore a higher bit of a prefix or a range, so a lower bit must be clearly better. */
-        if (Py_MIN(wishes[WANTS_0], wishes[WANTS_1]) > most + most / 4)
-            most = Py_MIN(wishes[WANTS_0], wishes[WANTS_1]), *chosen = position;
+        if (Py_MIN(wants[WANTS_0], wants[WANTS_1]) > most + most / 4)
+            most = Py_MIN(wants[WANTS_0], wants[WANTS_1]), *chosen = position;
     }
     return most >= FEWEST_SAMPLES_DIVIDED;
 }
@@ -173,7 +173,7 @@ static void divide(Builder *self, const u32 *numbers, u32 count) {
     }
     Buffer parts[3] = {0};
     for (u32 i = 0; i < count; i++)
-        append(&parts[wish_of(self->table, numbers[i], position)], &numbers[i], sizeof(u32));
+        append(&parts[want_of(self->table, numbers[i], position)], &numbers[i], sizeof(u32));
     for (Buffer *part = parts; part < parts + 3; release(part++))
         if (part->used / sizeof(u32) < FEWEST_MEMBERS)
             append(&self->leftover_rows, part->bytes, part->used);

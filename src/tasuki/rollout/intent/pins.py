@@ -8,6 +8,7 @@ from collections.abc import Collection
 from tasuki.fabric import Reason, StageUse
 from tasuki.place import Chain, Placement, only_copies, reserve
 from tasuki.place.pins import wasteful_pins
+from tasuki.rollout.intent.tenancy import tenant_of
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.occupancies import (
     needed_open,
@@ -17,7 +18,6 @@ from tasuki.rollout.view.occupancies import (
     pinning_deployments,
 )
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.tenancy import tenant_of
 
 _MOST_NAMED = 8
 

@@ -8,11 +8,11 @@ tokens never pass to a later tenant of that name.
 from collections.abc import Collection
 
 from tasuki.errors import ConflictError, NotFoundError, QuotaError
+from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.tenancy import OPERATOR
 
 MOST_TOKENS = 100
 """For each owner."""

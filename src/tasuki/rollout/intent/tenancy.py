@@ -10,10 +10,10 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
 from tasuki.fabric import Service
+from tasuki.rollout.intent.repeats import forget_refusals
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.state import State, Tenant, TenantToken
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes.repeats import forget_refusals
 
 OPERATOR = "operator"
 MOST_SENDER_TERMS = 512

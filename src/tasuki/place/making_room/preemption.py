@@ -1,6 +1,6 @@
-"""A *wish*: a placement made as if movable deployments were absent, but priced for the room that they hold.
+"""A *preemption*: a placement made as if movable deployments were absent, but priced for their room.
 
-Where moving a deployment has failed, its room gets more expensive, so the next wish goes elsewhere if it can.
+Where moving a deployment has failed, its room gets more expensive, so the next try goes elsewhere if it can.
 """
 
 from collections import Counter, defaultdict
@@ -31,7 +31,7 @@ from tasuki.place.routes import Link
 from tasuki.place.search import PlacingEffort, search_thoroughly
 
 _SHARE_FOR_FREE_ROOM = 0.15
-_SHARE_FOR_A_WISH = 0.5
+_SHARE_FOR_A_PREEMPTION = 0.5
 
 Resource = str | Link
 """A switch's stages and route entries, or one direction of a link."""
@@ -54,14 +54,14 @@ class RoomRequest:
 
 
 @dataclass(frozen=True, slots=True)
-class Wish:
+class Preemption:
     """`in_the_way` has, by deployment, the copies that must leave: each a segment's id and a switch."""
 
     placement: Placement
     in_the_way: dict[str, set[tuple[str, str]]]
 
 
-class Wishes:
+class Preemptor:
     """Places chains beside or over the `bookings`, and remembers what has gone wrong so far.
 
     `failures` counts how often each deployment found no place, and `last_room` is what it had to fit beside.
@@ -87,7 +87,7 @@ class Wishes:
         found = search(site, self._next_seed(), self._part(_SHARE_FOR_FREE_ROOM))
         return found if isinstance(found, Placement) else None
 
-    def make(self, request: RoomRequest) -> Wish | None:
+    def make(self, request: RoomRequest) -> Preemption | None:
         """Places a chain over the deployments that are cheapest to move."""
         held = self.bookings.occupancy()
         lasting = Occupancy(pinned=self.bookings.lasting_pins(), crossings=held.crossings)
@@ -97,7 +97,7 @@ class Wishes:
             return None
         # The thorough search goes first, since only it prices links.
         seed, view = self._next_seed(), next(views_to_try(site))
-        thorough = search_thoroughly(site, view, Prices(site), seed, self._part(_SHARE_FOR_A_WISH))
+        thorough = search_thoroughly(site, view, Prices(site), seed, self._part(_SHARE_FOR_A_PREEMPTION))
         found = thorough or search(site, seed, self.effort, thorough=False)
         return self._fit_beside_residents(site, found) if isinstance(found, Placement) else None
 
@@ -113,7 +113,7 @@ class Wishes:
         return found if found and only_copies(chain, found) < only_copies(chain, old) else None
 
     def penalise(self, resource: Resource) -> None:
-        """Makes a switch or a link more expensive for later wishes."""
+        """Makes a switch or a link more expensive for later preemptions."""
         if isinstance(resource, str):
             self._switch_penalties[resource] += 1
         else:
@@ -159,7 +159,7 @@ class Wishes:
             contest=contest,
         )
 
-    def _fit_beside_residents(self, site: Site, placement: Placement) -> Wish:
+    def _fit_beside_residents(self, site: Site, placement: Placement) -> Preemption:
         """Lays the new copies out again beside as many residents as they fit. The rest are in the way."""
         laid_out: dict[tuple[str, str], Copy] = {}
         in_the_way = defaultdict(set)
@@ -175,7 +175,7 @@ class Wishes:
         rows = []
         for segment, row in zip(site.chain.segments, placement.copies, strict=True):
             rows.append(tuple(laid_out.get((segment.id, copy.switch), copy) for copy in row))
-        return Wish(replace(placement, copies=tuple(rows)), in_the_way)
+        return Preemption(replace(placement, copies=tuple(rows)), in_the_way)
 
     def _choices_of_who_leaves(self, switch: str) -> Iterator[list[_Resident]]:
         """Yields no resident, then each resident alone, and then more and more of them, ending with all.

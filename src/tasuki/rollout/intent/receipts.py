@@ -1,0 +1,33 @@
+"""What requests with an idempotency key were answered, for whoever sends one again."""
+
+from tasuki.errors import InputError
+from tasuki.rollout.model.deployment_records import (
+    Receipt,
+)
+from tasuki.rollout.model.retention import name_prefix, to_forget
+from tasuki.rollout.model.state import State
+
+KEPT_RECEIPTS = 4096
+
+
+def forget_receipts(state: State) -> None:
+    oldest_first = sorted(state.receipts, key=lambda key: state.receipts[key].serial)
+    for key in to_forget((key, name_prefix(key.partition("/")[0])) for key in oldest_first):
+        del state.receipts[key]
+
+
+def receipt_key(name: str, idempotency_key: str) -> str:
+    return f"{name}/{idempotency_key}"
+
+
+def earlier_answer(
+    state: State, name: str, idempotency_key: str | None, *, document: str | None, restores: int | None
+) -> Receipt | None:
+    """Find what a request with this key was answered before.
+
+    A request is known by its document, or by the version that it restores if that is no longer kept.
+    """
+    receipt = None if idempotency_key is None else state.receipts.get(receipt_key(name, idempotency_key))
+    if receipt and (receipt.document != document if document else receipt.restores != restores):
+        raise InputError("This Idempotency-Key was already used, for a different request.")
+    return receipt
