@@ -3,7 +3,7 @@
 **The problem.** A build took its register ids, presets, slices and counter epoch from the "likeliest" earlier build: the latest, or the serving one under a pause. Three functions
 each had their own rule. The cells are always those of the version that serves, so an undo in time, an overtaking edit or an abandoned save lost data.
 
-**The rule.** `rollout/model/heritage.py` derives everything from the version that serves at the acknowledgement. A superseded target can never flip, so that version also serves at the flip.
+**The rule.** `rollout/model/inheritance.py` derives everything from the version that serves at the acknowledgement. A superseded target can never flip, so that version also serves at the flip.
 
 | option | why not, or why |
 |---|---|

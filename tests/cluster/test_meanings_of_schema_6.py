@@ -16,7 +16,7 @@ import pytest
 
 from tasuki.control.persistence import opening
 from tests.p4runtime.conftest import Switch
-from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import undo
 from tests.p4runtime.test_meanings import KINDS, Lab, Stored
 from tests.support.cluster import running_rig

@@ -16,7 +16,7 @@ from tasuki.fabric import Reason
 from tasuki.p4.bmv2.annotations import annotated
 from tasuki.place import Network, first_limits
 from tasuki.rollout import Compiled, CompileJob
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tests.split.test_replication import SESSION_TO_PORT_3, cloning_on_a_later_pass
 from tests.support.cluster import FABRIC, deployment
 from tests.support.programs import replicating
@@ -29,7 +29,9 @@ def compiled(document: dict, *earlier: Compiled, accepts_loss: bool = True, targ
     limits = first_limits(Network(FABRIC), request.service)
     builds = tuple(each.build for each in earlier)
     job = CompileJob("a@0", "a", 1 + len(earlier), request.digest, limits, builds, 0.2)
-    job = replace(job, heritage=Heritage.of(builds[0]) if builds else Heritage(), accepts_loss=accepts_loss)
+    job = replace(
+        job, inheritance=Inheritance.of(builds[0]) if builds else Inheritance(), accepts_loss=accepts_loss
+    )
     stored = {digest: blob for each in earlier for digest, blob in each.blobs.items()}
     blobs = {digest: stored[digest] for digest in blobs_needed(job)}
     return compile_version(job, request, blobs, target)
@@ -151,7 +153,15 @@ def test_a_version_that_is_split_again_keeps_its_presets_whatever_its_document_s
     request = read_request("a", json.dumps(preset(deployment(10), 0)).encode())
     limits, build = first_limits(Network(FABRIC), request.service), replace(old.build, compiler=0)
     job = CompileJob(
-        "a@0", "a", 1, request.digest, limits, (build,), 0.2, own_build=build, heritage=Heritage.of(build)
+        "a@0",
+        "a",
+        1,
+        request.digest,
+        limits,
+        (build,),
+        0.2,
+        own_build=build,
+        inheritance=Inheritance.of(build),
     )
     again = compile_version(job, request, old.blobs, Segment)
     assert (again.build.registers, presets_in(again)) == (build.registers, presets_in(old))
@@ -163,12 +173,12 @@ def test_a_version_that_is_split_again_keeps_its_own_counter_epoch(version):
     limits, first = first_limits(Network(FABRIC), request.service), compiled(deployment(10))
     saving = CompileJob("a@0", "a", 2, request.digest, limits, (first.build,), 0.2)
     saved = compile_version(
-        replace(saving, heritage=Heritage(counter_epoch=40)), request, first.blobs, Segment
+        replace(saving, inheritance=Inheritance(counter_epoch=40)), request, first.blobs, Segment
     )
     builds = first.build, saved.build
     own = builds[version - 1]
     job = CompileJob("a@0", "a", version, request.digest, limits, builds, 0.2)
-    job = replace(job, heritage=Heritage.of(own), own_build=own)
+    job = replace(job, inheritance=Inheritance.of(own), own_build=own)
     again = compile_version(job, request, first.blobs | saved.blobs, Segment).build
     assert (again.counter_epoch, again.registers) == ([0, 40][version - 1], own.registers)
 

@@ -37,7 +37,7 @@ from tasuki.rollout import CompileJob, Requester, State, Submission, intent
 from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
-from tasuki.rollout.model.heritage import heritage_of_next
+from tasuki.rollout.model.inheritance import inheritance_of_next
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
@@ -581,7 +581,9 @@ async def test_an_edit_goes_by_the_present_releases_though_its_deployment_has_mo
         await leader.documents.read("app", document(100), None),
     )
     wanted = Submission("app", edit.request.service, edit.request.digest, Requester("operator"), "")
-    merged = await Merging(leader, stale, wanted, edit, heritage_of_next(leader.state, known), dry=True).run()
+    merged = await Merging(
+        leader, stale, wanted, edit, inheritance_of_next(leader.state, known), dry=True
+    ).run()
     assert merged.change.file == edit.request.digest
     assert (await submit(leader, wanted, edit, of=None)).outcome.version == 2
     assert (await app.http.delete(PATH)).status_code == 204
@@ -595,7 +597,9 @@ async def test_a_version_number_that_a_restore_brings_round_again_gets_another_c
     subject = Subject(known.id, "app", 2, "", None, clears_arrays=True)
     for serial in (40, 90):
         situation.state.serial = serial
-        epochs.append(Fitter(lambda: situation, None, 1).compile_job(subject, None, 0).heritage.counter_epoch)
+        epochs.append(
+            Fitter(lambda: situation, None, 1).compile_job(subject, None, 0).inheritance.counter_epoch
+        )
     assert epochs == [40, 90]
 
 

@@ -9,7 +9,7 @@ from google.protobuf import text_format
 from tasuki.errors import InputError
 from tasuki.p4runtime.data_types import DataTypes
 from tasuki.p4runtime.p4info import read_p4info
-from tests.p4runtime.test_heritage import losses, submit
+from tests.p4runtime.test_inheritance import losses, submit
 from tests.support import language
 from tests.support.p4runtime import INSERT, MODIFY
 

@@ -8,7 +8,7 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki import api
-from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import submit, undo, write
 from tests.p4runtime.test_meanings import MARK, RATES, ROW_KEY, Lab, Stored
 from tests.support.p4runtime import MODIFY

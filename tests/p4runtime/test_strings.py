@@ -8,7 +8,7 @@ from google.protobuf import text_format
 
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.p4runtime.strings import StringType, carried_over, with_numbers_for
-from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_language import in_vrf, marks, route, routes
 from tests.support.language import KEYS, P4INFO_TEXT
 from tests.support.p4runtime import DELETE, INSERT, MODIFY

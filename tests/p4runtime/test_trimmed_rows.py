@@ -6,7 +6,7 @@ import signal
 import pytest
 from finsy.proto import p4r
 
-from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import met, submit, undo, write
 from tests.p4runtime.test_unserved_versions import PLAIN, WITH_OFFSET, offset_route, resume, save
 from tests.support import externs

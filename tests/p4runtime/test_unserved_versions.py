@@ -10,7 +10,7 @@ from finsy.proto import p4r
 from tasuki import api
 from tests.cluster.test_up import tasuki
 from tests.p4runtime import test_value_sets
-from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import met, rates, submit, undo, with_cells, write
 from tests.p4runtime.test_merging import reconcile
 from tests.p4runtime.test_pipelines_and_arrays import HOST

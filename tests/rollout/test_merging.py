@@ -29,12 +29,12 @@ def test_an_edit_is_merged_again_if_a_pause_changes_what_it_inherits():
     merges = slow_merges(cluster)
     ticket = cluster.send_version("a", cluster.build("a", "x", entries="next"))
     cluster.until(lambda: merges.held)
-    assert merges.held[0].job.heritage.is_held
+    assert merges.held[0].job.inheritance.is_held
     cluster.change(intent.pause, "a", "tenant", paused=False)
     merges.finish()
     merges.is_slow = lambda job: isinstance(job, MergeJob)
     cluster.until(lambda: merges.held)
-    assert not merges.held[0].job.heritage.is_held
+    assert not merges.held[0].job.inheritance.is_held
     merges.finish()
     assert cluster.answer(ticket).version == 3
 

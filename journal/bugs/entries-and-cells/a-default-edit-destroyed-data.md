@@ -6,6 +6,6 @@
 
 **Fix.** `refuse_data_loss` refuses them unless the request accepts the loss. `tasuki traffic` marks its versions, and replaces others only with `--replace`.
 
-**Test.** `tests/p4runtime/test_heritage.py`, both models in `tests/p4runtime/test_model.py`, and `test_only_its_own_deployments_are_replaced_unless_it_is_told_otherwise` in `tests/cli/test_traffic.py`.
+**Test.** `tests/p4runtime/test_inheritance.py`, both models in `tests/p4runtime/test_model.py`, and `test_only_its_own_deployments_are_replaced_unless_it_is_told_otherwise` in `tests/cli/test_traffic.py`.
 
 **Cost.** Such edits need a flag.

@@ -6,6 +6,6 @@
 
 **Fix.** Registers get the sign of their source or their uses, and digest members that of their field.
 
-**Test.** `test_a_derived_p4info_has_a_registers_sign` in `tests/p4runtime/test_heritage.py`.
+**Test.** `test_a_derived_p4info_has_a_registers_sign` in `tests/p4runtime/test_inheritance.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Reads cast to the latest version's register. A register that is only declared is now read from the serving version too.
 
-**Test.** `test_a_pause_shows_the_cells_that_serve_with_their_sign` in `tests/p4runtime/test_heritage.py`.
+**Test.** `test_a_pause_shows_the_cells_that_serve_with_their_sign` in `tests/p4runtime/test_inheritance.py`.
 
 **Cost.** None.

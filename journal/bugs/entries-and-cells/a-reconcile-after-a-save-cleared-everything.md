@@ -6,6 +6,6 @@
 
 **Fix.** An edit replaces a saved config, and merges from the version that serves. What the save had set aside is dropped, so no later undo revives it.
 
-**Test.** `test_a_saved_config_that_is_replaced_leaves_no_trace_in_the_rows` in `tests/p4runtime/test_heritage.py`.
+**Test.** `test_a_saved_config_that_is_replaced_leaves_no_trace_in_the_rows` in `tests/p4runtime/test_inheritance.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** They follow by their fields' names, or by the select's keys.
 
-**Test.** `test_a_value_sets_written_members_follow_its_reordered_fields` in `tests/p4runtime/test_heritage.py`.
+**Test.** `test_a_value_sets_written_members_follow_its_reordered_fields` in `tests/p4runtime/test_inheritance.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The sign comes from the P4Info, then from the source, and only then from uses, which now include signed expressions. Presets are compared as they were given.
 
-**Test.** `test_a_registers_sign_is_that_of_its_source_whatever_it_is_written_from` in `tests/control/test_builds.py`, and `test_an_unchanged_negative_preset_sets_no_cell_of_an_unsigned_register_that_is_widened` in `tests/p4runtime/test_heritage.py`.
+**Test.** `test_a_registers_sign_is_that_of_its_source_whatever_it_is_written_from` in `tests/control/test_builds.py`, and `test_an_unchanged_negative_preset_sets_no_cell_of_an_unsigned_register_that_is_widened` in `tests/p4runtime/test_inheritance.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The snapshot has the stored cells too, and trials get their presets from the compiler's function.
 
-**Test.** `test_a_trial_starts_from_the_cells_of_a_register_that_is_only_declared` in `tests/p4runtime/test_heritage.py`.
+**Test.** `test_a_trial_starts_from_the_cells_of_a_register_that_is_only_declared` in `tests/p4runtime/test_inheritance.py`.
 
 **Cost.** None.

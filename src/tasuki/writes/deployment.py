@@ -18,7 +18,7 @@ from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import FeedRecord
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
-from tasuki.rollout.model.heritage import HeritageChangedError
+from tasuki.rollout.model.inheritance import InheritanceChangedError
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import LogHead, StoredWrites, WriteReceipt
@@ -285,7 +285,7 @@ class DeploymentWrites:
         for release in (self.latest, *reversed(self.releases)):
             if release.version == version:
                 return release
-        raise HeritageChangedError(f"Version {version} has just been replaced.")
+        raise InheritanceChangedError(f"Version {version} has just been replaced.")
 
     def has_only_its_file(self, version: int) -> bool:
         """Say whether a version's entries are its own file's, and have never been written to."""

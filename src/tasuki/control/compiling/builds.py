@@ -90,7 +90,7 @@ It raises UnsupportedError for a segment that the switch could not run.
 
 def blobs_needed(job: CompileJob) -> set[str]:
     """Return the digests of the latest earlier build's split, the banks of all of them, and the presets."""
-    digests = {build.split for build in job.earlier[-1:]} | job.heritage.blobs
+    digests = {build.split for build in job.earlier[-1:]} | job.inheritance.blobs
     for build in job.earlier:
         digests.update(filter(None, build.banks))
     return digests
@@ -147,7 +147,7 @@ def compile_version(
 
         if refusal := refuse_data_loss(job, program) or refusal_on_stock([program]):
             return refusal
-        registers, copies = registers_as_cut(job.heritage), request.service.copies
+        registers, copies = registers_as_cut(job.inheritance), request.service.copies
         drafting = (
             send_draft if on_draft and _has_few_rows(request, kept) and not request.service.stock else None
         )
@@ -160,7 +160,7 @@ def compile_version(
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
             is_deployed=job.own_build is not None,
-            accepts_loss=job.accepts_loss or job.heritage.amends,
+            accepts_loss=job.accepts_loss or job.inheritance.amends,
         )
         entries = loader.all_entries()
     except UnsupportedError as error:
@@ -211,7 +211,7 @@ def compile_version(
         unused_registers=arrays.unused,
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
-        counter_epoch=job.heritage.counter_epoch,
+        counter_epoch=job.inheritance.counter_epoch,
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,
         sharding=result.sharding,

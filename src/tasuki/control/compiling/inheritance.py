@@ -1,4 +1,4 @@
-"""What a version's arrays make of its heritage (`rollout/model/heritage.py`), and what they lose.
+"""What a version's arrays keep of its inheritance (`rollout/model/inheritance.py`), and what they lose.
 
 A register keeps its id, and so its cells, for as long as it keeps its name. Its owner casts the cells and
 sets the changed presets as the version begins (`emulator/engine/cells.py`), so a build only declares the new
@@ -18,7 +18,7 @@ from tasuki.forwarding import Register
 from tasuki.forwarding.pages import presets_of
 from tasuki.p4 import BUCKETS_PREFIX, Program, is_added
 from tasuki.rollout import CompileJob
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.shards import ArrayShards, Sharding, sharded_presets, sharded_program
 from tasuki.split import RegisterShape
 
@@ -58,11 +58,11 @@ def inherit_arrays(
     register that `signs` say nothing of keeps its sign. `ended_rows` warn of direct counters and meters, and
     join the warnings of what the other arrays lose.
     """
-    heritage = job.heritage
-    if reasons := tuple(_cut_otherwise(registers_as_cut(heritage), program, sharding)):
+    inheritance = job.inheritance
+    if reasons := tuple(_cut_otherwise(registers_as_cut(inheritance), program, sharding)):
         return Refusal(reasons)
-    earlier = {heritage.sharding.slice_of(each.name): each for each in heritage.registers}
-    inherited = inherit_presets(heritage, blobs, program, {} if job.own_build else own_presets)
+    earlier = {inheritance.sharding.slice_of(each.name): each for each in inheritance.registers}
+    inherited = inherit_presets(inheritance, blobs, program, {} if job.own_build else own_presets)
     by_slice, registers, presets = sharded_presets(inherited.for_switches, sharding), {}, {}
     for shape in _declared(sharded_program(program, sharding), used):
         name, own = shape.name, sharding.slice_of(shape.name)
@@ -83,9 +83,11 @@ def inherit_arrays(
     counter_sizes = {
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
-    sizes_before = _sizes(_as_declared(heritage.registers, heritage.sharding), heritage.counter_sizes)
+    sizes_before = _sizes(
+        _as_declared(inheritance.registers, inheritance.sharding), inheritance.counter_sizes
+    )
     sizes = _sizes(_as_declared(registers.values(), sharding), counter_sizes)
-    losses = *_lost_cells(sizes_before, sizes), *_register_losses(heritage, program), *ended_rows
+    losses = *_lost_cells(sizes_before, sizes), *_register_losses(inheritance, program), *ended_rows
     lost = job.own_build.lost_cells if job.own_build else losses
     found = Arrays(in_use, unused, presets, inherited.as_given, counter_sizes, lost)
     return _refuse_if_too_large(unused) or found
@@ -94,19 +96,19 @@ def inherit_arrays(
 def refuse_data_loss(job: CompileJob, program: Program) -> Refusal | None:
     """Refuse a version that would destroy cells or written rows, unless its request accepts that.
 
-    The verdict still holds at the acknowledging commit. That commit requires the same heritage, and a write
-    that races the edit either waits for the new version or must fit it (`leading/submitting.py`).
+    The verdict still holds at the acknowledging commit. That commit requires the same inheritance, and a
+    write that races the edit either waits for the new version or must fit it (`leading/submitting.py`).
     """
-    losses = () if job.accepts_loss else (*_register_losses(job.heritage, program), *job.orphaned_rows)
+    losses = () if job.accepts_loss else (*_register_losses(job.inheritance, program), *job.orphaned_rows)
     reasons = (Reason(DATA_LOSS, e.message, subjects=e.subjects, remedy=_HOW_TO_ACCEPT) for e in losses)
     return Refusal(tuple(reasons)) if losses else None
 
 
-def registers_as_cut(heritage: Heritage) -> dict[str, ArrayShards]:
+def registers_as_cut(inheritance: Inheritance) -> dict[str, ArrayShards]:
     """Say how each register that has cells to keep is cut at present, if only into one slice."""
     return {
-        name: heritage.sharding.arrays.get(name, ArrayShards(register.size, register.size))
-        for name, register in sorted(_as_declared(heritage.registers, heritage.sharding).items())
+        name: inheritance.sharding.arrays.get(name, ArrayShards(register.size, register.size))
+        for name, register in sorted(_as_declared(inheritance.registers, inheritance.sharding).items())
     }
 
 
@@ -149,11 +151,11 @@ def _can_become(before: Register, register: Register) -> bool:
     return not is_added(register.name) or before.width_bits == register.width_bits
 
 
-def _register_losses(heritage: Heritage, program: Program) -> Iterator[Reason]:
+def _register_losses(inheritance: Inheritance, program: Program) -> Iterator[Reason]:
     """Yield a warning for each of a tenant's registers that is gone, or has fewer cells or bits."""
     declared = {shape.name: shape for shape in _declared(program, ())}
     sizes = {("Register", name): shape.size for name, shape in declared.items()}
-    for name, before in sorted(_as_declared(heritage.registers, heritage.sharding).items()):
+    for name, before in sorted(_as_declared(inheritance.registers, inheritance.sharding).items()):
         if not is_added(name):
             yield from _lost_cells({("Register", name): before.size}, sizes)
         if name in declared and (bits := declared[name].width_bits) < (had := before.width_bits):

@@ -14,7 +14,7 @@ import msgspec
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import DeclaredShape, Page, cast_number, converted_pages, presets_of
 from tasuki.p4 import Array, Program, presets_in_bank
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 
 PresetsByName = Mapping[str, Mapping[int, int]]
 
@@ -27,21 +27,21 @@ class VersionPresets(NamedTuple):
 
 
 def inherit_presets(
-    heritage: Heritage, blobs: Mapping[str, bytes], program: Program, own: PresetsByName
+    inheritance: Inheritance, blobs: Mapping[str, bytes], program: Program, own: PresetsByName
 ) -> VersionPresets:
     """Add to a document's `own` presets, which are as it gives them, those of the registers that it omits.
 
     A blob that is missing from `blobs` is damaged. The banks and the given presets stand in for each other.
     """
-    in_banks = presets_in_banks(heritage, blobs)
-    given_before = _read(heritage.given_presets, blobs, otherwise=in_banks)
+    in_banks = presets_in_banks(inheritance, blobs)
+    given_before = _read(inheritance.given_presets, blobs, otherwise=in_banks)
     inherited = {
         name: _fitted(cells, array)
-        for name, cells in _read(heritage.restored_presets, blobs, otherwise=given_before).items()
+        for name, cells in _read(inheritance.restored_presets, blobs, otherwise=given_before).items()
         if name not in own and (array := program.arrays.get(name)) and array.kind == "register"
     }
     given = {name: cells for name, cells in {**inherited, **own}.items() if cells}
-    shapes_before = {heritage.sharding.whole_name(each.name): each.shape for each in heritage.registers}
+    shapes_before = {inheritance.sharding.whole_name(each.name): each.shape for each in inheritance.registers}
     for_switches = {}
     for name, cells in given.items():
         shape = DeclaredShape(program.arrays[name].bits, program.arrays[name].size)
@@ -52,14 +52,14 @@ def inherit_presets(
     return VersionPresets(given, for_switches)
 
 
-def presets_in_banks(heritage: Heritage, blobs: Mapping[str, bytes]) -> PresetsByName:
+def presets_in_banks(inheritance: Inheritance, blobs: Mapping[str, bytes]) -> PresetsByName:
     """Return the presets that the switches have, with each register's slices joined."""
     by_slice: dict[str, dict[int, int]] = {}
-    for bank in blobs.keys() & heritage.preset_banks.values():
+    for bank in blobs.keys() & inheritance.preset_banks.values():
         by_slice |= presets_in_bank(blobs[bank])
     whole: dict[str, dict[int, int]] = {}
-    for name in sorted(by_slice.keys() & heritage.preset_banks.keys(), key=heritage.sharding.slice_of):
-        array, first_cell = heritage.sharding.slice_of(name)
+    for name in sorted(by_slice.keys() & inheritance.preset_banks.keys(), key=inheritance.sharding.slice_of):
+        array, first_cell = inheritance.sharding.slice_of(name)
         whole.setdefault(array, {}).update({first_cell + i: value for i, value in by_slice[name].items()})
     return whole
 

@@ -26,7 +26,7 @@ from tasuki.forwarding.pages import RegisterCopy, presets_of
 from tasuki.inputs import read_tests
 from tasuki.json_text import parse_json
 from tasuki.p4.presets import as_given
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 
 _NEW = "the new version"
 
@@ -176,9 +176,9 @@ def _registers_for(version: trial.Unsplit, file: bytes, live: TraceInputs | None
 
     `file` is the entries file from which the version's own presets were read.
     """
-    heritage, blobs = (live.heritage, live.heritage_blobs) if live else (Heritage(), {})
+    inheritance, blobs = (live.inheritance, live.inheritance_blobs) if live else (Inheritance(), {})
     own = as_given(version.entries.presets, file, version.program)
-    all_presets, copies = inherit_presets(heritage, blobs, version.program, own).for_switches, {}
+    all_presets, copies = inherit_presets(inheritance, blobs, version.program, own).for_switches, {}
     for array in version.program.arrays.values():
         if array.kind == "register":
             present = live.registers.get(array.name) if live else None

@@ -34,7 +34,7 @@ from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.forwarding.packets import drop_after_segment
 from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout import Deployment, Generation, Release, Situation
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.shards import shard_name, sharded_entries
 from tasuki.split import Split
 from tasuki.trial import Passes, changed_fields, copies_of
@@ -97,8 +97,8 @@ class TraceInputs:
     tenant_mtu_bytes: int
     now_us: int = 0
     """The time by the clock of this machine's switches, so that a meter's buckets refill as they do there."""
-    heritage: Heritage = field(default_factory=Heritage)
-    heritage_blobs: Mapping[str, bytes] = field(default_factory=dict)
+    inheritance: Inheritance = field(default_factory=Inheritance)
+    inheritance_blobs: Mapping[str, bytes] = field(default_factory=dict)
 
     def new_state(self) -> p4.ArrayState:
         """Return the registers for one packet to change."""
@@ -198,7 +198,7 @@ async def _take_snapshot(
             lag_us = await clock_lag_us(leader, deployment, register) if holds_times else 0
             registers[register.name] = PagedCells(pages, register.shape, lag_us)
     if entries_of is None:
-        snapshot = await _with_heritage(leader, deployment, release, snapshot)
+        snapshot = await _with_inheritance(leader, deployment, release, snapshot)
         registers |= snapshot.registers
     for name, shards in release.build.sharding.arrays.items():
         names = {cells.start: shard_name(name, number) for number, cells in enumerate(shards.slices)}
@@ -207,12 +207,12 @@ async def _take_snapshot(
     return replace(snapshot, registers=registers, now_us=PROGRAM_CLOCK.now_us())
 
 
-async def _with_heritage(
+async def _with_inheritance(
     leader: Leader, deployment: Deployment, release: Release, snapshot: TraceInputs
 ) -> TraceInputs:
     """Add a release's presets to a snapshot, and the cells of the registers that it only declares."""
-    heritage, blobs, registers = Heritage.of(release.build), {}, {}
-    for name in heritage.blobs:
+    inheritance, blobs, registers = Inheritance.of(release.build), {}, {}
+    for name in inheritance.blobs:
         with contextlib.suppress(NotFoundError):  # The blob is damaged, and an edit would do without it too.
             blobs[name] = await leader.blobs.get(name)
     for register in release.build.unused_registers:
@@ -224,7 +224,7 @@ async def _with_heritage(
             )
             converted = await leader.workers.run(converting, deployment.tenant or None)
             registers[register.name] = PagedCells(list(converted), register.shape)
-    return replace(snapshot, registers=registers, heritage=heritage, heritage_blobs=blobs)
+    return replace(snapshot, registers=registers, inheritance=inheritance, inheritance_blobs=blobs)
 
 
 async def snapshot_without_registers(

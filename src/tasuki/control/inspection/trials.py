@@ -23,7 +23,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.rollout import Deployment, Release
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 
 LARGEST_SAMPLE_BYTES = 16 << 20
 _SAMPLING_ROUND_S = 0.1
@@ -158,12 +158,16 @@ async def trace_waiting(
         raise NotFoundError(f"{name} no longer keeps version {number}.")
     entries = (await leader.entries.read(name, ContentsView.copy, of=release)).found
     live = await _live(leader, deployment)
-    if live and live.heritage.counter_epoch != release.build.counter_epoch:  # The version clears the arrays.
-        live = replace(live, registers={}, heritage=Heritage())
+    if (
+        live and live.inheritance.counter_epoch != release.build.counter_epoch
+    ):  # The version clears the arrays.
+        live = replace(live, registers={}, inheritance=Inheritance())
     elif live:
         given = release.build.given_presets
-        blobs = {**live.heritage_blobs, **({given: await leader.blobs.get(given)} if given else {})}
-        live = replace(live, heritage=replace(live.heritage, restored_presets=given), heritage_blobs=blobs)
+        blobs = {**live.inheritance_blobs, **({given: await leader.blobs.get(given)} if given else {})}
+        live = replace(
+            live, inheritance=replace(live.inheritance, restored_presets=given), inheritance_blobs=blobs
+        )
     tracing = partial(
         candidates.trace_waiting, name, document, entries, number, live, packet.port, packet.frame_bytes()
     )

@@ -19,7 +19,7 @@ from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableErro
 from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
 from tasuki.rollout.intent import trash
 from tasuki.rollout.model.deployment_records import Deleted, Remains
-from tasuki.rollout.model.heritage import HeritageChangedError
+from tasuki.rollout.model.inheritance import InheritanceChangedError
 
 _LOOK_FOR_EXPIRED_EVERY_S = 60.0
 
@@ -29,7 +29,7 @@ Change = Callable[[Callable[[Situation], State]], Awaitable[State]]
 async def delete(leader: Leader, name: str, caller: Requester, change: Change) -> None:
     while deployment := leader.state.named(name):
         async with leader.entries.being_deleted(deployment):
-            with contextlib.suppress(HeritageChangedError):
+            with contextlib.suppress(InheritanceChangedError):
                 rows = await _rows_to_keep(leader, deployment, caller.tenant)
                 async with leader.blobs.holding({digest(rows): rows} if rows else {}):
                     await change(partial(_delete, leader, deployment, rows, caller.name))
@@ -76,7 +76,7 @@ async def _written_rows(leader: Leader, deployment: Deployment, tenant: str | No
 def _delete(leader: Leader, read: Deployment, rows: bytes | None, author: str, now: Situation) -> State:
     deployment = intent.find(now.state, read.name)
     if (deployment.id, deployment.version) != (read.id, read.version):
-        raise HeritageChangedError(f"{read.name} has changed meanwhile.")
+        raise InheritanceChangedError(f"{read.name} has changed meanwhile.")
     state = intent.delete(now, read.name, author)
     if trash.is_being_brought_back(state, deployment):  # It may lack rows that the earlier deletion has.
         return state

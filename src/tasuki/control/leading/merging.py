@@ -44,7 +44,7 @@ from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, 
 from tasuki.rollout.counts.counters import counting_copies
 from tasuki.rollout.model import history
 from tasuki.rollout.model.deployment_records import EntriesChange, KeptFiles, Version
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.split import tables_left_out
 from tasuki.writes import KeptEntries
 
@@ -73,7 +73,7 @@ class Merging:
     known: Deployment
     submission: Submission
     document: EditDocument
-    heritage: Heritage
+    inheritance: Inheritance
     dry: bool
 
     async def run(self) -> MergeOutcome | Refusal:
@@ -110,7 +110,9 @@ class Merging:
             await entries.hold_writes(self.known)
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
-        is_plain &= not (self._stranded_in or self._replaced_behind_a_pause or self.heritage.restored_files)
+        is_plain &= not (
+            self._stranded_in or self._replaced_behind_a_pause or self.inheritance.restored_files
+        )
         is_plain &= not self._ranked_by
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
         reads_held_writes |= bool((held := await self._left_by_the_held_version()) and held.revived)
@@ -146,7 +148,7 @@ class Merging:
         change, waiting, keeps = outcome.change, self._waiting_origin, self._mode is not Mode.REPLACE
         has_serving_writes = waiting is None or waiting.carries_writes
         has_serving_writes |= self._mode is Mode.MERGE and bool(self._stranded_in)
-        strands_writes = bool(change.strands_writes or self.heritage.stranded_in or change.orphaned_rows)
+        strands_writes = bool(change.strands_writes or self.inheritance.stranded_in or change.orphaned_rows)
         return replace(
             change,
             carries_writes=keeps and has_serving_writes,
@@ -247,18 +249,18 @@ class Merging:
     @property
     def _origin(self) -> int:
         """The version whose entries the edit starts from. A save sets the writes to an earlier save aside."""
-        return self.known.version if self.submission.pauses else self.heritage.entries_of
+        return self.known.version if self.submission.pauses else self.inheritance.entries_of
 
     @property
     def _stranded_in(self) -> int | None:
         """The version whose stranded writes the edit keeps."""
-        return None if self._mode is Mode.REPLACE else self.heritage.stranded_in
+        return None if self._mode is Mode.REPLACE else self.inheritance.stranded_in
 
     @property
     def _replaced_behind_a_pause(self) -> int | None:
         """The version that serves, if the edit replaces a held one's entries, and so its writes too."""
         serving = self._serving_release
-        if not (serving and self._mode is Mode.REPLACE and self.heritage.is_held and self._waiting_origin):
+        if not (serving and self._mode is Mode.REPLACE and self.inheritance.is_held and self._waiting_origin):
             return None
         return None if self.leader.entries.has_only_its_file(self.known, serving.version) else serving.version
 
@@ -306,11 +308,11 @@ class Merging:
 
     def _kept_files(self, merged: Merged, file: str) -> KeptFiles:
         """Name the files, besides its own, whose rows the new version has."""
-        last_kept, last_file = _by_space(self.heritage.kept_files), self._version(self._origin).file
+        last_kept, last_file = _by_space(self.inheritance.kept_files), self._version(self._origin).file
         sources = {space: last_kept.get(space, last_file) for space in merged.kept_spaces}
         if self._stranded_in:
             sources |= dict.fromkeys(merged.kept_stranded_spaces, self._version(self._stranded_in).file)
-        spaces = defaultdict[str, tuple[Space, ...]](tuple, self.heritage.restored_files)
+        spaces = defaultdict[str, tuple[Space, ...]](tuple, self.inheritance.restored_files)
         for space in sorted(sources):
             if sources[space] != file:
                 spaces[sources[space]] += (space,)
@@ -407,7 +409,7 @@ class Merging:
     async def _edit(self, document: EditDocument, file: str, undone: list[str]) -> EntriesEdit:
         blobs, latest = self.leader.blobs, self._version(self._origin)
         has_its_own = file == self._own_file
-        kept, last_kept = self.heritage.restored_files, self.heritage.kept_files
+        kept, last_kept = self.inheritance.restored_files, self.inheritance.kept_files
         others = list({latest.file, *([] if has_its_own else [file]), *kept, *last_kept})
         given, *found = await asyncio.gather(
             self._files.given_by(document.body, *document.request.row_texts.values()),
@@ -421,7 +423,7 @@ class Merging:
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
         edit = EntriesEdit(self._mode, given, next_file, files[latest.file], set_aside, saved)
-        if self._stranded_in and latest.set_aside and not self.heritage.is_held:
+        if self._stranded_in and latest.set_aside and not self.inheritance.is_held:
             with contextlib.suppress(NotFoundError):  # The blob is damaged: all arguments count as written.
                 edit = replace(edit, filled=SetAside.decode(await blobs.get(latest.set_aside)).filled)
         held = await self._left_by_the_held_version()
@@ -437,7 +439,7 @@ class Merging:
             edit = replace(edit, revived={**edit.revived, **joined})
         return replace(
             edit,
-            is_held=self.heritage.is_held,
+            is_held=self.inheritance.is_held,
             held=await self._held_differences(revived, held.filled if held else {}),
             has_notes=first_held.notes_arguments,
             ranked_by=[SetAside.decode(await blobs.get(each)) for each in self._ranked_by],
@@ -464,7 +466,7 @@ class Merging:
 
     async def _left_by_the_held_version(self) -> SetAside | None:
         with contextlib.suppress(NotFoundError):  # The blob is damaged: all rows count as written.
-            if self.heritage.is_held and (blob := self._version(self.known.version).set_aside):
+            if self.inheritance.is_held and (blob := self._version(self.known.version).set_aside):
                 return SetAside.decode(await self.leader.blobs.get(blob))
         return None
 

@@ -59,7 +59,9 @@ class _Request:
         self._merged, self._edited = None, None if self.dry else job.known
         merged: MergeOutcome | Refusal = MergeOutcome(self.document, job.submitted.entries)
         if job.known:
-            merging = Merging(self.leader, job.known, self.submission, self.document, job.heritage, self.dry)
+            merging = Merging(
+                self.leader, job.known, self.submission, self.document, job.inheritance, self.dry
+            )
             merged = await merging.run()
         if isinstance(merged, Refusal):
             return merged, self.document

@@ -22,7 +22,7 @@ from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Situation, State, intent, version_key
 from tasuki.rollout.intent import repeats
-from tasuki.rollout.model.heritage import heritage_of_next
+from tasuki.rollout.model.inheritance import inheritance_of_next
 from tasuki.rollout.reconciler import too_late
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
@@ -155,7 +155,7 @@ async def _submit(
     repeatable: Repeatable | None,
 ) -> None:
     context, leader, before = switch.context, switch.leader, switch.deployment
-    origin = heritage_of_next(leader.state, before).entries_of
+    origin = inheritance_of_next(leader.state, before).entries_of
     rewrite = partial(
         with_config,
         await leader.blobs.get(switch.document(before.version)),

@@ -10,7 +10,7 @@ from tasuki.p4.presets import as_given
 from tasuki.p4.runtime import load_presets
 from tasuki.rollout import Build
 from tasuki.rollout.model.deployment_records import Version
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 
 
 async def note_given_presets(conversion: Conversion) -> None:
@@ -62,9 +62,9 @@ async def _named_by(conversion: Conversion, version: Version) -> PresetsByName:
 
 async def _of_build(conversion: Conversion, build: Build, named: PresetsByName) -> PresetsByName:
     """Return the presets in a build's banks, with the signs of those that its document has `named` alike."""
-    heritage = Heritage.of(build)
-    banks = {name: await conversion.blobs.get_blob(name) for name in heritage.preset_banks.values()}
-    presets = dict(await asyncio.to_thread(presets_in_banks, heritage, banks))
+    inheritance = Inheritance.of(build)
+    banks = {name: await conversion.blobs.get_blob(name) for name in inheritance.preset_banks.values()}
+    presets = dict(await asyncio.to_thread(presets_in_banks, inheritance, banks))
     moduli = {build.sharding.whole_name(each.name): 1 << each.width_bits for each in build.registers}
     for name in presets.keys() & named.keys():
         if {index: value % moduli[name] for index, value in named[name].items()} == presets[name]:

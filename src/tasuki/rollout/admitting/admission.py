@@ -21,7 +21,12 @@ from tasuki.rollout.admitting.submissions import Proposal, Submission
 from tasuki.rollout.intent import tenancy
 from tasuki.rollout.intent.fairness import quota_of
 from tasuki.rollout.model.deployment_records import Receipt
-from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next, require_heritage
+from tasuki.rollout.model.inheritance import (
+    Inheritance,
+    InheritanceChangedError,
+    inheritance_of_next,
+    require_inheritance,
+)
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import ForJob, MergeJob, Outcome, Prepared, Procedure, until
@@ -32,14 +37,16 @@ class _Basis(NamedTuple):
     """What a version's entries are merged with. A flip or a deletion can change it during an edit's turn."""
 
     deployment: str | None
-    heritage: Heritage
+    inheritance: Inheritance
     strings: Mapping[str, Any] | None
 
     @classmethod
     def of(cls, state: State, submission: Submission) -> "_Basis":
         known = submission.own_deployment(state)
-        heritage = heritage_of_next(state, known, submission.restores, amends=submission.amends)
-        return cls(known.id, heritage, state.strings.get(known.id)) if known else cls(None, heritage, None)
+        inheritance = inheritance_of_next(state, known, submission.restores, amends=submission.amends)
+        return (
+            cls(known.id, inheritance, state.strings.get(known.id)) if known else cls(None, inheritance, None)
+        )
 
 
 class Admission:
@@ -91,7 +98,7 @@ class Admission:
         merged = yield from self._merge(submission, basis)
         if not isinstance(merged, Submission):
             return merged
-        submission = replace(merged, heritage=basis.heritage if known else None)
+        submission = replace(merged, inheritance=basis.inheritance if known else None)
         edit = submission.as_edit(self._now())
         if known and edit.deployment != known.id:
             raise ConflictError(f"{name} was deleted during this edit.")
@@ -107,7 +114,7 @@ class Admission:
 
         # Answer.
         if isinstance(outcome, Refusal):
-            require_heritage(self._now().state, name, edit.restores, edit.heritage)
+            require_inheritance(self._now().state, name, edit.restores, edit.inheritance)
             return _unless_passing(self._now(), name, outcome, failure)
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
 
@@ -146,21 +153,21 @@ class Admission:
             basis = _Basis.of(self._now().state, submission)
             try:
                 return (yield from attempt(submission, basis))
-            except (HeritageChangedError, ConflictError, NotFoundError) as error:
+            except (InheritanceChangedError, ConflictError, NotFoundError) as error:
                 present = _Basis.of(self._now().state, submission)
                 if basis.deployment and present.deployment is None:
                     # The request comes after the deletion, if it has counted on what was deleted.
                     if submission.of or submission.keeps_entries:
                         continue
-                    if isinstance(error, HeritageChangedError):
+                    if isinstance(error, InheritanceChangedError):
                         raise NotFoundError(f"{submission.name} is deleted.") from None
-                if present == basis or not isinstance(error, HeritageChangedError):
+                if present == basis or not isinstance(error, InheritanceChangedError):
                     raise
 
     def _merge(self, submission: Submission, basis: _Basis) -> Procedure[Submission | Refusal]:
         """Give the submission as it is to be split, or else the request's answer."""
         known = submission.own_deployment(self._now().state)
-        job = MergeJob(Prepared(submission.document, submission.entries), known, basis.heritage)
+        job = MergeJob(Prepared(submission.document, submission.entries), known, basis.inheritance)
         outcome: Prepared | Refusal = yield ForJob(job, submission.caller.tenant)
         if not isinstance(outcome, Prepared):
             return outcome

@@ -23,7 +23,7 @@ from tasuki.rollout.admitting.submissions import Proposal, Subject, Submission
 from tasuki.rollout.intent import tenancy
 from tasuki.rollout.intent.fairness import quota_of
 from tasuki.rollout.model.deployment_records import Build
-from tasuki.rollout.model.heritage import require_heritage
+from tasuki.rollout.model.inheritance import require_inheritance
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
@@ -64,7 +64,7 @@ class Storing:
             yield from let_a_near_flip_pass(self.now, edit.name)
         while True:
             yield from until(lambda: not intent.is_leaving(self.now(), edit.name))
-            require_heritage(self.now().state, edit.name, edit.restores, edit.heritage)
+            require_inheritance(self.now().state, edit.name, edit.restores, edit.inheritance)
             with contextlib.suppress(_MoveUnderWayError):
                 return (
                     yield from self.placer.place(

@@ -21,7 +21,7 @@ from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.intent.growth import room_left
 from tasuki.rollout.model.deployment_records import Build, Deployment
-from tasuki.rollout.model.heritage import Heritage, heritage_of_next, require_heritage
+from tasuki.rollout.model.inheritance import Inheritance, inheritance_of_next, require_inheritance
 from tasuki.rollout.model.state import State, version_key
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view import fullness
@@ -223,20 +223,22 @@ class Fitter:
         releases = state.releases_of(known) if known else []
         earlier = tuple(release.build for release in releases)
         own_build = next((each.build for each in releases if each.version == subject.version), None)
-        require_heritage(state, subject.name, subject.restores, subject.heritage)
+        require_inheritance(state, subject.name, subject.restores, subject.inheritance)
         if own_build:
-            heritage = Heritage.of(own_build)
+            inheritance = Inheritance.of(own_build)
         elif subject.clears_arrays:
-            heritage = Heritage(counter_epoch=state.serial)  # Unlike a version, no restore winds that back.
+            inheritance = Inheritance(
+                counter_epoch=state.serial
+            )  # Unlike a version, no restore winds that back.
         else:
-            amends = subject.heritage is not None and subject.heritage.amends
-            heritage = heritage_of_next(state, known, subject.restores, amends=amends)
+            amends = subject.inheritance is not None and subject.inheritance.amends
+            inheritance = inheritance_of_next(state, known, subject.restores, amends=amends)
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
         return replace(
             job,
-            heritage=heritage,
+            inheritance=inheritance,
             accepts_loss=subject.accepts_loss,
             orphaned_rows=subject.orphaned_rows,
             own_build=own_build,

@@ -12,7 +12,7 @@ from tasuki.rollout.admitting.making_room import MoveForRoom
 from tasuki.rollout.intent import tenancy
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
 from tasuki.rollout.model.guards import GuardRecord
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.rollout.model.records import TokenRole
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.routing import rest
@@ -69,7 +69,7 @@ class Submission:
     """False for a controller's version that keeps the entries, whose document says nothing of rows."""
     after: tuple["Proposal", ...] = ()
     """Proposals that a dry run treats as live."""
-    heritage: Heritage | None = None
+    inheritance: Inheritance | None = None
     """What its entries were merged for. Admission sets it, and begins again if it would get anything else."""
     accepts_loss: bool = False
     amends: bool = False
@@ -108,7 +108,7 @@ class Submission:
             as_submitted=self.as_submitted,
             pauses=self.pauses,
             clears_arrays=self.clears_arrays,
-            heritage=self.heritage,
+            inheritance=self.inheritance,
             read_s=situation.now_s,
             rights=caller.rights,
         )
@@ -123,7 +123,7 @@ class Submission:
             self.caller.tenant,
             edit.clears_arrays,
             edit.restores,
-            edit.heritage,
+            edit.inheritance,
             accepts_loss=self.accepts_loss or edit.restores is not None,
             orphaned_rows=edit.entries.orphaned_rows,
         )
@@ -162,7 +162,7 @@ class Subject:
     tenant: str | None = None
     clears_arrays: bool = False
     restores: int | None = None
-    heritage: Heritage | None = None
+    inheritance: Inheritance | None = None
     accepts_loss: bool = True
     orphaned_rows: tuple[Reason, ...] = ()
 

@@ -23,8 +23,13 @@ from tasuki.rollout.model.deployment_records import (
     Version,
 )
 from tasuki.rollout.model.guards import GuardRecord
-from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, require_heritage, settle_kept_rows
 from tasuki.rollout.model.history import forget_versions, pass_over
+from tasuki.rollout.model.inheritance import (
+    Inheritance,
+    InheritanceChangedError,
+    require_inheritance,
+    settle_kept_rows,
+)
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.view.misfits import conflicts_of_edit
@@ -57,7 +62,7 @@ class Edit:
     as_submitted: str = ""
     pauses: bool = False
     clears_arrays: bool = False
-    heritage: Heritage | None = None
+    inheritance: Inheritance | None = None
     rejects: bool = False
     guard: GuardRecord | None = None
 
@@ -92,9 +97,9 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
     if not edit.tenant and (owner := tenant_of(state, edit.name)):
         raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
-    require_heritage(state, edit.name, edit.restores, edit.heritage)
+    require_inheritance(state, edit.name, edit.restores, edit.inheritance)
     if edit.entries.merged_strings not in (None, state.strings.get(edit.deployment, {})):
-        raise HeritageChangedError(f"{edit.name} got new strings during this edit. Send it again.")
+        raise InheritanceChangedError(f"{edit.name} got new strings during this edit. Send it again.")
     check_ports(situation, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
@@ -104,8 +109,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Obstacle(reasons)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
-    if edit.heritage:
-        settle_kept_rows(state, deployment, edit.heritage)
+    if edit.inheritance:
+        settle_kept_rows(state, deployment, edit.inheritance)
     is_held = deployment.paused or edit.pauses
     if reasons := retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
@@ -117,8 +122,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     _remember(
         situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
     )
-    if edit.heritage and edit.heritage.entries_of < deployment.version and not edit.pauses:
-        return _without_the_saved_config(situation, edit, edit.heritage)
+    if edit.inheritance and edit.inheritance.entries_of < deployment.version and not edit.pauses:
+        return _without_the_saved_config(situation, edit, edit.inheritance)
     return (
         pause(situation, edit.name, edit.author, paused=True, by_an_edit=True)
         if edit.pauses and not deployment.paused
@@ -126,14 +131,14 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     )
 
 
-def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage) -> State:
+def _without_the_saved_config(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:
     """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts."""
-    passed_over = pass_over(situation.state, edit.deployment, heritage.entries_of, edit.entries.last_ranks)
+    passed_over = pass_over(situation.state, edit.deployment, inheritance.entries_of, edit.entries.last_ranks)
     epochs = {each.counter_epoch for each in passed_over}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
-    saved = sorted(epoch for epoch in epochs if epoch > heritage.counter_epoch)
-    return carry_set_counts_over(situation, edit.deployment, saved, to_epoch=heritage.counter_epoch)
+    saved = sorted(epoch for epoch in epochs if epoch > inheritance.counter_epoch)
+    return carry_set_counts_over(situation, edit.deployment, saved, to_epoch=inheritance.counter_epoch)
 
 
 def _is_cosmetic(before: State, edit: Edit, build: Build) -> bool:
@@ -167,7 +172,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         as_submitted=edit.as_submitted,
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
-        amends=bool(edit.heritage and edit.heritage.amends),
+        amends=bool(edit.inheritance and edit.inheritance.amends),
         carries_writes=edit.entries.carries_writes,
         kept_files=edit.entries.kept_files,
         strands_writes=edit.entries.strands_writes,

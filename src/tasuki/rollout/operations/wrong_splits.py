@@ -12,7 +12,7 @@ from tasuki.rollout import intent
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
 from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.jobs import Compiled, CompileJob
 from tasuki.rollout.view.occupancies import occupancy
@@ -53,7 +53,7 @@ def _replaced(
             tuple(each.build for each in state.releases_of(deployment)),
             situation.policy.edit_search_s,
             may_keep_split=not attempts,
-            heritage=Heritage.of(old.build),
+            inheritance=Inheritance.of(old.build),
             own_build=old.build,
         )
         if isinstance(new := compiler(job), Refusal):

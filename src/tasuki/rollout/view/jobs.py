@@ -24,7 +24,7 @@ from tasuki.place import (
     place,
 )
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange
-from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.route_jobs import RouteBatch
 from tasuki.rollout.view.situation import Situation
@@ -51,7 +51,7 @@ class MergeJob:
 
     submitted: Prepared
     known: Deployment | None
-    heritage: Heritage
+    inheritance: Inheritance
 
     def run(self, _network: Network) -> Prepared:
         """Give the outcome for a version that has no tests and no written entries to merge."""
@@ -77,9 +77,9 @@ class CompileJob:
     may_keep_split: bool = True
     improve: bool = False
     seed: int = 0
-    heritage: Heritage = field(default_factory=Heritage)
+    inheritance: Inheritance = field(default_factory=Inheritance)
     accepts_loss: bool = True
-    """Otherwise it is refused if it would destroy cells of its heritage, or has `orphaned_rows`."""
+    """Otherwise it is refused if it would destroy cells that it inherits, or has `orphaned_rows`."""
     orphaned_rows: tuple[Reason, ...] = ()
     own_build: Build | None = None
     """The build among the `earlier` ones that is of this same version, if it is being split again."""

@@ -4,8 +4,8 @@
 version can flip, so the same version serves until the new one does. Versions that were paused, saved, undone
 or overtaken in between never had the cells, and pass nothing on.
 
-An edit is worked out from the heritage at its start. The version before it may flip meanwhile, so the
-acknowledging commit compares the heritage once more, and the edit begins again if it has changed.
+An edit is worked out from the inheritance at its start. The version before it may flip meanwhile, so the
+acknowledging commit compares the inheritance once more, and the edit begins again if it has changed.
 """
 
 from collections.abc import Mapping
@@ -18,12 +18,12 @@ from tasuki.rollout.model.state import State, version_key
 from tasuki.shards import Sharding
 
 
-class HeritageChangedError(UnavailableError):
-    """An edit was worked out from a heritage that it would no longer get."""
+class InheritanceChangedError(UnavailableError):
+    """An edit was worked out from an inheritance that it would no longer get."""
 
 
 @dataclass(frozen=True, slots=True)
-class Heritage:
+class Inheritance:
     """The arrays and entries that a version takes over. See `Build` for most fields."""
 
     registers: frozenset[Register] = frozenset()
@@ -51,7 +51,7 @@ class Heritage:
     """For an undo, the `kept_files` of a restored version that was only ever held."""
 
     @classmethod
-    def of(cls, build: Build) -> "Heritage":
+    def of(cls, build: Build) -> "Inheritance":
         return cls(
             frozenset(build.registers),
             frozenset(build.unused_registers),
@@ -67,9 +67,9 @@ class Heritage:
         return set(filter(None, (self.given_presets, self.restored_presets, *self.preset_banks.values())))
 
 
-def heritage_of_next(
+def inheritance_of_next(
     state: State, deployment: Deployment | None, restores: int | None = None, *, amends: bool = False
-) -> Heritage:
+) -> Inheritance:
     """Return what a deployment's next version would take over, if it were acknowledged now.
 
     Rows are read and written in the latest version, so they come from there. The exception is a controller's
@@ -81,55 +81,55 @@ def heritage_of_next(
     off.
     """
     if deployment is None or deployment.target is None:
-        return Heritage()
+        return Inheritance()
     serving, latest = state.release(deployment.serving), state.target(deployment)
-    heritage = Heritage.of(serving.build) if serving else Heritage()
+    inheritance = Inheritance.of(serving.build) if serving else Inheritance()
     entries_of, epoch = latest.version, latest.build.counter_epoch
     restored = state.versions.get(version_key(deployment.id, restores or 0))
     waiting = state.versions.get(version_key(deployment.id, latest.version))
     if restored:
         is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
-        epoch = restored.counter_epoch if is_saved_again else heritage.counter_epoch
+        epoch = restored.counter_epoch if is_saved_again else inheritance.counter_epoch
         if serving and deployment.paused and not is_saved_again:
             entries_of = serving.version
-    elif serving and deployment.paused and epoch > heritage.counter_epoch >= deployment.committed_epoch:
-        entries_of, epoch = serving.version, heritage.counter_epoch
-    if epoch > heritage.counter_epoch:
-        heritage = Heritage(counter_epoch=epoch)
+    elif serving and deployment.paused and epoch > inheritance.counter_epoch >= deployment.committed_epoch:
+        entries_of, epoch = serving.version, inheritance.counter_epoch
+    if epoch > inheritance.counter_epoch:
+        inheritance = Inheritance(counter_epoch=epoch)
     elif serving and waiting and entries_of != serving.version:
         if deployment.paused:
-            heritage = replace(heritage, stranded_in=serving.version, kept_files=waiting.kept_files)
+            inheritance = replace(inheritance, stranded_in=serving.version, kept_files=waiting.kept_files)
         elif waiting.strands_writes and waiting.carries_writes:
-            heritage = replace(heritage, stranded_in=serving.version)
+            inheritance = replace(inheritance, stranded_in=serving.version)
     is_held = bool(deployment.paused and serving and serving.version != latest.version)
-    heritage = replace(heritage, entries_of=entries_of, is_held=is_held)
-    if restored and restored.number not in _settled_versions(state, deployment, heritage):
-        heritage = replace(heritage, restored_files=restored.kept_files)
+    inheritance = replace(inheritance, entries_of=entries_of, is_held=is_held)
+    if restored and restored.number not in _settled_versions(state, deployment, inheritance):
+        inheritance = replace(inheritance, restored_files=restored.kept_files)
     restored_presets = restored.given_presets if restored else None
     if amends:  # The latest version may be an undo that has not flipped.
         restored_presets = latest.build.given_presets
-    return replace(heritage, restored_presets=restored_presets, amends=amends)
+    return replace(inheritance, restored_presets=restored_presets, amends=amends)
 
 
-def _settled_versions(state: State, deployment: Deployment, heritage: Heritage) -> set[int]:
+def _settled_versions(state: State, deployment: Deployment, inheritance: Inheritance) -> set[int]:
     """Return the versions whose kept rows count as written for the next one."""
     serving = state.release(deployment.serving)
     settled = {serving.version} if serving else set()
-    return settled if heritage.kept_files else settled | {heritage.entries_of}
+    return settled if inheritance.kept_files else settled | {inheritance.entries_of}
 
 
-def settle_kept_rows(state: State, deployment: Deployment, heritage: Heritage) -> None:
+def settle_kept_rows(state: State, deployment: Deployment, inheritance: Inheritance) -> None:
     """Record in a draft which versions' kept rows an edit has taken for written, as any undo then must."""
-    for number in _settled_versions(state, deployment, heritage):
+    for number in _settled_versions(state, deployment, inheritance):
         key = version_key(deployment.id, number)
         if (version := state.versions.get(key)) and version.kept_files:
             state.versions[key] = replace(version, kept_files={})
 
 
-def require_heritage(state: State, name: str, restores: int | None, expected: Heritage | None) -> None:
-    """Raise unless a deployment's next version would still get the heritage that its edit expects."""
+def require_inheritance(state: State, name: str, restores: int | None, expected: Inheritance | None) -> None:
+    """Raise unless a deployment's next version would still get the inheritance that its edit expects."""
     deployment = state.named(name)
     if expected is None or deployment is None:
         return
-    if heritage_of_next(state, deployment, restores, amends=expected.amends) != expected:
-        raise HeritageChangedError(f"The rollout of {name} went on during this edit. Send it again.")
+    if inheritance_of_next(state, deployment, restores, amends=expected.amends) != expected:
+        raise InheritanceChangedError(f"The rollout of {name} went on during this edit. Send it again.")
