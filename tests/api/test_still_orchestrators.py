@@ -2,13 +2,13 @@
 
 import signal
 
-from tasuki.client import Client, client
+from tasuki.client import Client, calls
 from tests.support.cluster import running_rig
 from tests.support.waiting import PATIENCE_S
 
 
 def test_a_client_turns_from_an_orchestrator_that_stands_still_to_the_one_that_leads(tmp_path, monkeypatch):
-    monkeypatch.setattr(client, "SOLVE_TIMEOUT_S", PATIENCE_S)
+    monkeypatch.setattr(calls, "SOLVE_TIMEOUT_S", PATIENCE_S)
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)
         status = rig.client.cluster()

@@ -1,20 +1,14 @@
 """The splitter's entry point, which turns a program into its segments.
 
-Two methods propose a split: the compiler with its search, and the plain split. The one that carries less is
-written out, so the compiler's cleverness can never cost a byte or a refusal. But where only the plain split
-carries the fabric's jumbo frames, the plain split is chosen.
+Two methods in `proposals.py` propose a split: the compiler's search, and the plain split. The one that
+carries less is written out, so the compiler's cleverness can never cost a byte or a refusal. But where only
+the plain split carries the fabric's jumbo frames, the plain split is chosen.
 """
 
-import math
-import re
-import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, replace
-from functools import cache, partial
+from dataclasses import replace
+from functools import partial
 from typing import Any, TypeVar
-
-import msgspec
 
 from tasuki import p4
 from tasuki.collector import collector_paused
@@ -33,67 +27,35 @@ from tasuki.shards import (
 )
 from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split import search
-from tasuki.split.analysis import analyse, leave_analysis, verified
-from tasuki.split.carry import Abstraction, SegmentPart, WorstPacket, parts_of, witness_of
-from tasuki.split.emit import outlines_of
+from tasuki.split.analysis import leave_analysis, verified
 from tasuki.split.forking import Isolation, cannot_fork, forked
 from tasuki.split.naming import names_of_array_users, stable_names, with_names
-from tasuki.split.packaging import SplitWriter, plain_split, segment_of
+from tasuki.split.packaging import segment_of
 from tasuki.split.parsing import PREFIX
-from tasuki.split.plain import PlainSplitter
+from tasuki.split.proposals import (
+    SearchingCompiler,
+    SearchMemo,
+    SplitProposal,
+    bytes_of,
+    memo_of,
+    propose_compiled,
+    propose_plainly,
+    same_plain_cuts,
+    unsupported,
+)
 from tasuki.split.report import (
-    WorstCut,
     envelope_over_budget,
     over_budget,
-    worst_compiled_cut,
-    worst_plain_cut,
 )
 from tasuki.split.result import ALL_PASSES, Limits, Pass, Solver, Split, SplitSegment
 from tasuki.split.shard_refusals import of_the_source, refuse_by_size
 from tasuki.split.verifier import verify_segment, without_unused_arrays
 
-_SHARE_NEAR_PREVIOUS = 0.25
-_WRITING_FACTOR = 1.5
-"""Time to keep for the plain split and for writing the segments, as a multiple of what the analysis took."""
-_UNSHARED_FACTOR = 4
-"""Time that the search with all passes does not share, in the same measure."""
 _LEAST_PLAIN_BYTES = 1
-_FEW_BYTES = 8
-_MISLED_BY_BYTES = 24
-_MOST_TABLES_SEARCHED_TWICE = 250
-_SHARE_WITH_PARKING = 0.55
 
 _LONGEST_MESSAGE = 500
-_NUMBER_OF_A_LOCAL = re.compile(rb'("scalars","[^".]+)_\d+(?=")')
 
 T = TypeVar("T")
-_Segments = tuple[tuple[int, ...], ...]
-
-
-@dataclass(frozen=True, slots=True)
-class _SearchMemo:
-    """Where the search ended, with a fingerprint of each table's code, or else where the plain split cut."""
-
-    start: search.Start | None = None
-    fingerprints: dict[str, int] | None = None
-    landmarks: list[tuple[str, int]] | None = None
-    parks: bool = True
-    outlines: tuple[int, ...] = ()
-
-
-@dataclass(frozen=True, slots=True)
-class _Proposal:
-    """A split that is not yet written out. `explain` says what makes its worst cut so wide.
-
-    `draft` is given earlier segments by their outlines, and writes only the segments that seem to have
-    changed.
-    """
-
-    carried_bytes: int
-    write: Callable[[], Split]
-    explain: Callable[[], WorstCut]
-    replays_the_parser: bool
-    draft: Callable[[Mapping[int, SplitSegment]], Split]
 
 
 def split(
@@ -178,7 +140,7 @@ def split(
 
 def analyse_ahead(program: p4.Program, previous: Split, clock: Callable[[], float]) -> None:
     """Leave in the memo what an edit's `split` will probably begin with. That changes no result."""
-    memo = _memo_of(previous)
+    memo = memo_of(previous)
     if memo.start and not (previous.sharding or _reserved_names(program) or verified(program)):
         passes = ALL_PASSES if memo.parks else ALL_PASSES - {"park"}
         with collector_paused():
@@ -228,11 +190,11 @@ class _Judge:
             self._passed if previous and previous.packed_into == limits.models_fingerprint else set()
         )
 
-    def send_draft(self, proposal: _Proposal | Refusal | None, memo: _SearchMemo) -> None:
+    def send_draft(self, proposal: SplitProposal | Refusal | None, memo: SearchMemo) -> None:
         """Give `on_draft` the first proposal that is within the budget."""
         if (
             self.on_draft
-            and isinstance(proposal, _Proposal)
+            and isinstance(proposal, SplitProposal)
             and proposal.carried_bytes <= self.limits.carried_budget_bytes
         ):
             earlier = zip(memo.outlines, self._previous.segments if self._previous else (), strict=False)
@@ -240,7 +202,7 @@ class _Judge:
                 self.on_draft(draft)
             self.on_draft = None
 
-    def decide(self, proposal: _Proposal | Refusal) -> Split | Refusal:
+    def decide(self, proposal: SplitProposal | Refusal) -> Split | Refusal:
         if isinstance(proposal, Refusal):
             return proposal
         if proposal.carried_bytes > self.limits.carried_budget_bytes:
@@ -299,15 +261,15 @@ def _split(
     program = with_names(program, new_names or {})
     with collector_paused():
         if solver == "plain":
-            return judge.decide(_propose_plainly(program, limits))
-        memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
-        same = _same_plain_cuts(program, limits, memo.landmarks, usual_bytes) if memo.landmarks else None
+            return judge.decide(propose_plainly(program, limits))
+        memo, usual_bytes = memo_of(previous), previous.carried_bytes if previous and not improve else -1
+        same = same_plain_cuts(program, limits, memo.landmarks, usual_bytes) if memo.landmarks else None
         judge.send_draft(same, memo)
         if same and not needs_the_search and isinstance(kept := judge.decide(same), Split):
             return kept
         solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
         compiler_for = partial(
-            _Compiler,
+            SearchingCompiler,
             program,
             solve=solve,
             left_s=lambda: deadline_s - clock(),
@@ -316,7 +278,7 @@ def _split(
             mapper=judge.mapper,
         )
         compiled = _or_refusal(
-            partial(_propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
+            partial(propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
         )
         judge.send_draft(compiled, memo)
         if solver != "default" or needs_the_search:
@@ -331,7 +293,7 @@ def _for_jumbo_frames(program: p4.Program, judge: _Judge, found: Split) -> Split
     tenant_mtu_bytes = limits.mtu_bytes - TAG_BYTES - found.carried_bytes
     if found.frame_limit_bytes is None or found.frame_limit_bytes >= tenant_mtu_bytes:
         return found
-    plain = judge.decide(_propose_plainly(program, limits, limits.carried_budget_bytes + 1))
+    plain = judge.decide(propose_plainly(program, limits, limits.carried_budget_bytes + 1))
     if (
         isinstance(plain, Refusal)
         or limits.mtu_bytes - TAG_BYTES - plain.carried_bytes <= found.frame_limit_bytes
@@ -341,7 +303,7 @@ def _for_jumbo_frames(program: p4.Program, judge: _Judge, found: Split) -> Split
 
 
 def _no_worse_than_plain(
-    program: p4.Program, judge: _Judge, compiled: _Proposal | Refusal, usual_bytes: int
+    program: p4.Program, judge: _Judge, compiled: SplitProposal | Refusal, usual_bytes: int
 ) -> Split | Refusal:
     """Return the compiler's split, or the plain split if that carries less.
 
@@ -350,13 +312,13 @@ def _no_worse_than_plain(
     budget_bytes = judge.limits.carried_budget_bytes
 
     def plainly(below_bytes: int) -> Split | Refusal:
-        return judge.decide(_propose_plainly(program, judge.limits, below_bytes))
+        return judge.decide(propose_plainly(program, judge.limits, below_bytes))
 
-    is_compared = isinstance(compiled, _Proposal) and compiled.carried_bytes > max(
+    is_compared = isinstance(compiled, SplitProposal) and compiled.carried_bytes > max(
         usual_bytes, _LEAST_PLAIN_BYTES
     )
     if is_compared:
-        plain = plainly(below_bytes=int(_bytes_of(compiled)))
+        plain = plainly(below_bytes=int(bytes_of(compiled)))
         if isinstance(plain, Split) or plain.reasons[0].code == "metadata_budget":
             return plain
     found = _or_refusal(partial(judge.decide, compiled))
@@ -371,166 +333,9 @@ def _or_refusal(compile_cleverly: Callable[[], T | Refusal]) -> T | Refusal:
     try:
         return compile_cleverly()
     except UnsupportedError as error:
-        return _unsupported(error)
+        return unsupported(error)
     except Exception as error:
         return Refusal((Reason("internal_error", f"The splitter failed with {error!r}."[:_LONGEST_MESSAGE]),))
-
-
-def _propose_compiled(
-    compiler_for: Callable[[frozenset[Pass]], "_Compiler"],
-    passes: frozenset[Pass],
-    memo: _SearchMemo,
-    budget_bytes: int,
-) -> _Proposal | Refusal:
-    """Propose the compiler's split, with or without the pass that parks values in the frame.
-
-    Where headers come and go, parking brings many points, among which the search can get lost. So a small
-    program gets a second search without parking, if there is time to spare or the first search went badly. An
-    edit keeps to the way that won.
-    """
-    if memo.start and not memo.parks and "park" in passes:
-        proposal = compiler_for(passes - {"park"}).propose(memo)
-        if _bytes_of(proposal) <= budget_bytes:
-            return proposal
-        memo = _SearchMemo()
-    compiler = compiler_for(passes)
-    is_edit = memo.start and not compiler.improves
-    if is_edit or "park" not in passes or not compiler.is_worth_two_searches:
-        return compiler.propose(memo)
-    search_s = compiler.search_s()
-    unshared_s = min(search_s, _UNSHARED_FACTOR * compiler.analysis_s)
-    proposal = compiler.propose(memo, max(unshared_s, _SHARE_WITH_PARKING * search_s))
-    has_lost_its_way = _bytes_of(proposal) > budget_bytes or compiler.was_misled
-    has_time = compiler.search_s() >= compiler.analysis_s
-    if _bytes_of(proposal) <= min(_FEW_BYTES, budget_bytes) or not (has_time or has_lost_its_way):
-        return proposal
-    return min(proposal, compiler_for(passes - {"park"}).propose(_SearchMemo()), key=_bytes_of)
-
-
-def _bytes_of(proposal: _Proposal | Refusal) -> float:
-    return math.inf if isinstance(proposal, Refusal) else proposal.carried_bytes
-
-
-class _Compiler:
-    """One program under one set of passes. Raises `UnsupportedError` as `lower` does."""
-
-    def __init__(
-        self,
-        program: p4.Program,
-        passes: frozenset[Pass],
-        *,
-        solve: Callable[..., search.Solution | Refusal],
-        left_s: Callable[[], float],
-        improves: bool,
-        isolation: Isolation,
-        mapper: Mapper,
-    ) -> None:
-        at_first_s = left_s()
-        abstraction, ahead_s = analyse(program, passes)
-        self._abstraction = abstraction
-        self._isolation, laid_out = isolation, cache(partial(parts_of, abstraction, layouts={}))
-        self._parts: Callable[[_Segments], list[SegmentPart]] = lambda segments: laid_out(
-            isolation.with_directories_last(segments, abstraction.problem)
-        )
-        self._solve = partial(
-            solve,
-            isolation.with_templates_alone(abstraction.problem),
-            measure=self._measure,
-            reprice=self._reprice,
-        )
-        self._witnesses: list[WorstPacket] = []
-        self._mapper = mapper
-        self._left_s: Callable[[], float] = lambda: left_s() - ahead_s
-        self.improves, self.was_misled = improves, False
-        is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
-        self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
-        self.analysis_s = at_first_s - self._left_s()
-
-    def search_s(self) -> float:
-        return self._left_s() - _WRITING_FACTOR * self.analysis_s
-
-    def propose(self, memo: _SearchMemo, search_s: float | None = None) -> _Proposal | Refusal:
-        abstraction, solve = self._abstraction, self._solve
-        fingerprints = _fingerprints(abstraction)
-        start = _start(memo, fingerprints, improve=self.improves)
-        search_s = self.search_s() if search_s is None else search_s
-        if self.improves and start:
-            # A search that starts from a split stays near it, and edits may have left a better one elsewhere.
-            near = solve(time_limit_s=_SHARE_NEAR_PREVIOUS * search_s, start=start)
-            solution = min(near, solve(time_limit_s=(1 - _SHARE_NEAR_PREVIOUS) * search_s), key=_rank)
-        else:
-            solution = solve(time_limit_s=search_s, start=start)
-        if isinstance(solution, Refusal):
-            return solution
-        best = self._parts(solution.segments)
-        writer = SplitWriter(abstraction, best, self._mapper)
-        outlines = outlines_of(abstraction.flow, best, fingerprints)
-        stored = msgspec.msgpack.encode(
-            _SearchMemo(
-                solution.restart, fingerprints, parks="park" in abstraction.passes, outlines=tuple(outlines)
-            )
-        )
-        return _Proposal(
-            solution.carried_bytes,
-            lambda: replace(writer.whole(), memo=stored),
-            lambda: worst_compiled_cut(abstraction, best),
-            replays_the_parser=True,
-            draft=lambda earlier: writer.draft([*map(earlier.get, outlines)]),
-        )
-
-    def _measure(self, solution: search.Solution) -> int:
-        """Lay the cuts out, and note the worst packet of each cut that costs more than any estimate."""
-        layouts = [part.incoming for part in self._parts(solution.segments)]
-        for layout in layouts:
-            if layout.worst_packet and layout.bytes > solution.worst_bytes + 1:
-                self._witnesses.append(witness_of(layout))
-        carried_bytes = max(layout.bytes for layout in layouts)
-        self.was_misled |= carried_bytes > solution.worst_bytes + _MISLED_BY_BYTES
-        return carried_bytes
-
-    def _reprice(self) -> search.SplitProblem | None:
-        witnesses, self._witnesses = self._witnesses, []
-        return (
-            self._isolation.with_templates_alone(self._abstraction.repriced(witnesses)) if witnesses else None
-        )
-
-
-def _propose_plainly(
-    program: p4.Program, limits: Limits, below_bytes: int | None = None
-) -> _Proposal | Refusal:
-    try:
-        plain = PlainSplitter(program, limits)
-    except UnsupportedError as error:
-        return _unsupported(error)
-    if (places := plain.best_cuts(below_bytes)) is None:
-        message = "No cuts of the source order leave few enough segments that each fit a switch."
-        return Refusal((Reason("stages", message, remedy="Use the default solver, which reorders tables."),))
-    return _plain_proposal(plain, places)
-
-
-def _same_plain_cuts(
-    program: p4.Program, limits: Limits, landmarks: list[tuple[str, int]], usual_bytes: int
-) -> _Proposal | None:
-    """The last version's cuts, if they still fit and carry no more."""
-    with suppress(UnsupportedError):
-        plain = PlainSplitter(program, limits)
-        if places := plain.places_of(landmarks):
-            proposal = _plain_proposal(plain, places)
-            if proposal.carried_bytes <= min(usual_bytes, limits.carried_budget_bytes) and plain.fit(places):
-                return proposal
-    return None
-
-
-def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
-    stored = msgspec.msgpack.encode(_SearchMemo(landmarks=plain.landmarks(places)))
-    write = cache(lambda: replace(plain_split(plain, places), memo=stored))
-    return _Proposal(
-        max((plain.cuts[place].bytes for place in places), default=0),
-        write,
-        lambda: worst_plain_cut(plain, places),
-        replays_the_parser=False,
-        draft=lambda _: write(),
-    )
 
 
 def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> tuple[bytes, ...]:
@@ -542,15 +347,6 @@ def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> t
         registers = {register.name for register in segment.registers}
         banks.append(dump_bank(entries.restrict(set(segment.tables), registers), program))
     return tuple(banks)
-
-
-def _rank(found: search.Solution | Refusal) -> tuple[int, ...]:
-    return (1,) if isinstance(found, Refusal) else (0, found.carried_bytes, len(found.segments))
-
-
-def _unsupported(error: UnsupportedError) -> Refusal:
-    message = f"The program does not fit one switch. {error}."
-    return Refusal((Reason("unsupported", message, remedy="Do without that, or shrink the program."),))
 
 
 def _reserved_names(program: p4.Program) -> Refusal | None:
@@ -587,25 +383,3 @@ def _overflows(program: p4.Program, model: SwitchModel) -> bool:
         ):
             return True
     return False
-
-
-def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
-    tables = (msgspec.structs.replace(unit.table, next=None, source="") for unit in abstraction.flow.units)
-    return {
-        table.name: zlib.crc32(_NUMBER_OF_A_LOCAL.sub(rb"\1", msgspec.json.encode(table))) for table in tables
-    }
-
-
-def _memo_of(previous: Split | None) -> _SearchMemo:
-    """Decode the last split's memo. An older release's memo is ignored, which only loses a starting point."""
-    with suppress(msgspec.DecodeError):
-        if previous and previous.memo:
-            return msgspec.msgpack.decode(previous.memo, type=_SearchMemo)
-    return _SearchMemo()
-
-
-def _start(memo: _SearchMemo, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
-    if memo.start is None:
-        return None
-    edited = frozenset(name for name, _ in fingerprints.items() ^ (memo.fingerprints or {}).items())
-    return replace(memo.start, edited=edited, seeks_gains=improve)

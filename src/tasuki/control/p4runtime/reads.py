@@ -12,7 +12,8 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.kinds import EntityReader, kind_of
+from tasuki.control.p4runtime.entity_reader import EntityReader
+from tasuki.control.p4runtime.kinds import kind_of
 from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.p4runtime.pipeline import PipelineInfo, chosen
 from tasuki.p4runtime.strings import Translator, UnknownStringError
