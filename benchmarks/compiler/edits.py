@@ -28,10 +28,10 @@ from tasuki.control.compiling.request import read_sent_request
 from tasuki.emulator.engine import Segment
 from tasuki.emulator.traffic import TrafficVersion, read_versions
 from tasuki.fabric import Refusal, load_fabric
-from tasuki.memo import Memos
 from tasuki.place import Network, first_limits
 from tasuki.rollout import DEFAULT_POLICY, Compiled, CompileJob, Draft
 from tasuki.split import Limits, Split
+from tasuki.values.memo import Memos
 
 _FEW_SEGMENTS = 2
 _KINDS = ("first", "tables: to the draft", "tables", "entries", "refused")

@@ -23,7 +23,7 @@ from tasuki.control.domain import Fleet, run_controller
 from tasuki.emulator import run_endpoint, run_switch
 from tasuki.fabric import Fabric, load_fabric
 from tasuki.forwarding import NodeConfig, NodeReport
-from tasuki.logs import configure_logging
+from tasuki.system.logs import configure_logging
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tests.support.keyrings import keyring
 

@@ -19,7 +19,6 @@ from pathlib import Path
 from benchmarks.promises.workload import read_json
 from tasuki.control.leading.leader import SWEEP_EVERY_S
 from tasuki.control.persistence.blobs import Blobs
-from tasuki.digests import digest
 from tasuki.rollout import Build, Release, State, Version, version_key
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tasuki.store import LeaderTerm, Store
@@ -29,6 +28,7 @@ from tasuki.store.blobs import StoredBlobs
 from tasuki.store.fence import HEAD_KEY, Fence, Head
 from tasuki.store.ledger import Ledger
 from tasuki.store.term import COMPACT_PERIOD_S
+from tasuki.values.digests import digest
 from tests.cluster.store_members import members_file, once_available, running_members
 
 SOAK_S = 3840

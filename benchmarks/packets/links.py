@@ -32,7 +32,7 @@ from tasuki.emulator.node.hosts import Hosts
 from tasuki.fabric import Fabric, Port
 from tasuki.forwarding import Deliver, Forward, Ingress, NextHop, NodeRoutes, RouteEntry
 from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
-from tasuki.logs import configure_logging
+from tasuki.system.logs import configure_logging
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.workload import clos
 from tests.support.keyrings import keyring

@@ -31,8 +31,8 @@ from tasuki.emulator.engine import (
 from tasuki.emulator.node import Node
 from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Run
 from tasuki.forwarding.packets import record, vxlan_header
-from tasuki.logs import configure_logging
 from tasuki.split import Limits, Split, segment_entries, split
+from tasuki.system.logs import configure_logging
 from tasuki.workload import RMT
 from tests.emulator.node.rig import directory_of
 from tests.support import simple_switch

@@ -23,7 +23,7 @@ It follows [the second](a-second-review-of-changed-fault-tests.md). A model that
 | `benchmarks/promises/verdicts/timing.py`, 3747431f | After this review, a leader that fails alone has a target of 1.5 s after a kill, and 4.7 s after a pause. | That covers the 5 s. It is a target, so the promise itself stays weaker than it was. |
 | `tests/control/test_giving_way.py`, 8ed59db4 | A bid is due after 0.5 s and 3.7 s. The test was an `xfail` at 0.3 s and 3.5 s. | **Weaker.** It passes because the promise was restated, and no code changed. The added 0.2 s are two polls. |
 | `tests/control/domain/test_memory.py` | 400 flips warm the nodes up, not 130, and the interpreter's type cache is cleared. | As strict for a leak, which shows in every window under the same limit. **Weaker, with cause,** for growth that ends by flip 400: h2 remembers 256 closed streams. |
-| `tests/control/test_saving.py` | It became `tests/test_batching.py`. | As strict for the batches. **Slightly weaker:** that a deployment of unknown cost goes alone moved to the caller, and has no direct test. |
+| `tests/control/test_saving.py` | It became `tests/values/test_batching.py`. | As strict for the batches. **Slightly weaker:** that a deployment of unknown cost goes alone moved to the caller, and has no direct test. |
 | `tests/simulator/promises.py`, `nodes.py` | No more may be counted as dropped than were lost, unless a rack or a copying switch was killed. A rack leaves a note of its buffered packets. | Stricter. The simulated rack posts that note at every turn, so a stale note is hardly tried there. |
 | `benchmarks/promises/verdicts/packets.py` | Accounts must be exact after pauses too. | Stricter. |
 | `tests/rollout/test_{custody,domains}.py`, `tests/examples/` | Helpers were renamed or moved. | As strict. |

@@ -5,8 +5,9 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from tasuki import api, frames
+from tasuki import api
 from tasuki.client.files import read_deployment
+from tasuki.net import frames
 from tests.api.test_inspection import EXAMPLES
 from tests.api.test_source_names import line_of
 from tests.support.cluster import RACKS

@@ -12,10 +12,11 @@ from pathlib import Path
 import finsy
 import pytest
 
-from tasuki import api, frames, p4
+from tasuki import api, p4
 from tasuki.client import pcap
 from tasuki.client.files import read_deployment
-from tasuki.program_clock import PROGRAM_CLOCK
+from tasuki.net import frames
+from tasuki.system.program_clock import PROGRAM_CLOCK
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body, program
 from tests.support.programs import samples
 from tests.support.waiting import eventually

@@ -6,9 +6,10 @@ import struct
 
 import pytest
 
-from tasuki import api, frames
+from tasuki import api
 from tasuki.client import Client
 from tasuki.errors import ForbiddenError, NotFoundError
+from tasuki.net import frames
 from tests.api.test_monitoring import samples_of
 from tests.api.test_trials import DROPPED, FIREWALL, MARKED, REQUEST, sending
 from tests.support import p4runtime

@@ -21,7 +21,6 @@ from tasuki.cluster.layout.machines import with_new_secrets
 from tasuki.cluster.state import Role
 from tasuki.control import recovery
 from tasuki.control.persistence import ledger, lineage, schema
-from tasuki.digests import digest
 from tasuki.errors import TasukiError
 from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.place import Network
@@ -37,6 +36,7 @@ from tasuki.rollout.model.records import (
 )
 from tasuki.software import THIS_SOFTWARE
 from tasuki.store import Backup, read_backup
+from tasuki.values.digests import digest
 from tasuki.workload import clos
 from tests.cluster.store_members import members_file, running_members
 from tests.cluster.test_old_state import mark_of

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 import pytest
 
 from tasuki.emulator.engine.datagrams import connected_socket
-from tasuki.shared_files import has_room_for_sparse_files
+from tasuki.system.shared_files import has_room_for_sparse_files
 from tests.cluster.test_planned_stop import with_a_written_register
 from tests.cluster.test_register_logs import kill_everything
 from tests.p4runtime.test_counters import count, seen

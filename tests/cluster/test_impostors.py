@@ -27,8 +27,8 @@ from tasuki.cluster.service import http_client
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.control.http.operator_tokens import is_refused_by_leader
 from tasuki.errors import ConflictError, UnavailableError
-from tasuki.private_files import replace_file
 from tasuki.store import Backup, campaign, open_store, restore, write_backup
+from tasuki.system.private_files import replace_file
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.keyring import Keyring, Keys
 from tasuki.wire.p4runtime import relay

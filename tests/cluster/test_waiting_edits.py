@@ -28,8 +28,8 @@ from tasuki.client import Client
 from tasuki.control import recovery
 from tasuki.control.persistence import opening
 from tasuki.control.persistence.old_entries import SET_BY_A_CONTROLLER
-from tasuki.digests import digest
 from tasuki.store.records import compress_now
+from tasuki.values.digests import digest
 from tests.cluster.test_up import tasuki
 from tests.support.cluster import running_rig
 

@@ -5,13 +5,13 @@ import random
 import pytest
 
 from tasuki.control.persistence.blobs import Blobs
-from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.forwarding import LoadedSegment, Pipeline
 from tasuki.rollout import AdminState, State, Version, version_key
 from tasuki.rollout.model.state import NodeRecord, Nodes
 from tasuki.store import campaign, open_store
 from tasuki.store.backends.interface import KeyRange
+from tasuki.values.digests import digest
 
 
 @pytest.fixture

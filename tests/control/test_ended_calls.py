@@ -16,7 +16,6 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from tasuki.collector import collector_paused
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.leading.leader import Leader
@@ -27,6 +26,7 @@ from tasuki.emulator.engine import Segment
 from tasuki.place import Network
 from tasuki.rollout import Situation, State
 from tasuki.store import campaign, open_store
+from tasuki.system.collector import collector_paused
 from tasuki.wire.directory import Address, Directory
 from tests.control.test_leader import ASLEEP
 from tests.rollout.scenario import Scenario

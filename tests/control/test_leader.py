@@ -18,11 +18,11 @@ from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.emulator.engine import Segment
 from tasuki.place import Network
-from tasuki.private_files import replace_file
 from tasuki.rollout import Freshness, RouteBatch, State, reconciler
 from tasuki.store import campaign, open_store
 from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
+from tasuki.system.private_files import replace_file
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keyring import Keys
 from tests.support.cluster import FABRIC

@@ -24,12 +24,12 @@ from tasuki.control.pool.workers import Workers
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError
 from tasuki.fabric import dump_service
-from tasuki.memo import Memos, leave, recall, take_what_was_left, without_memo
 from tasuki.p4c import has_p4c
 from tasuki.rollout import Compiled, CompileJob
 from tasuki.split import ALL_PASSES, Limits
 from tasuki.split.analysis import analyse
 from tasuki.split.naming import names_of_array_users, with_names
+from tasuki.values.memo import Memos, leave, recall, take_what_was_left, without_memo
 from tasuki.workload import FAMILIES, RMT, clos
 from tasuki.workload.families import FamilyTenant
 from tests.split.test_rewording import SERVICE

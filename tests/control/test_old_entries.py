@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from tasuki.control.persistence import ledger, opening, schema
-from tasuki.digests import digest
 from tasuki.entries import Catalog
 from tasuki.p4.limits import LARGE_ROWS_BYTES
+from tasuki.values.digests import digest
 from tests.control.test_submitting import PATH, PLAIN, app  # noqa: F401
 from tests.p4runtime.test_source_rows import source
 from tests.support.p4runtime import document

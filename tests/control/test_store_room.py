@@ -6,10 +6,10 @@ from dataclasses import replace
 import pytest
 
 from tasuki.control.persistence.store_room import require_room, require_room_for_version
-from tasuki.digests import digest
 from tasuki.errors import QuotaError
 from tasuki.rollout import Version, version_key
 from tasuki.store import Usage, campaign, open_store
+from tasuki.values.digests import digest
 from tests.rollout.scenario import Scenario
 
 MIB = 1 << 20

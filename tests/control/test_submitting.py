@@ -27,7 +27,6 @@ from tasuki.control.p4runtime.switch import Controllers, TenantSwitch
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants import entries
-from tasuki.digests import digest
 from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import NotFoundError, UnavailableError
@@ -39,6 +38,7 @@ from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tasuki.rollout.model.inheritance import inheritance_of_next
 from tasuki.store import campaign, open_store
+from tasuki.values.digests import digest
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tasuki.writes import DeploymentWrites, Repeatable, Write, compact

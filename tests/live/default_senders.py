@@ -10,10 +10,10 @@ import tempfile
 from pathlib import Path
 
 from tasuki import api
-from tasuki.addresses import host_and_port
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.errors import ConflictError
+from tasuki.net.addresses import host_and_port
 from tests.support import cluster
 from tests.support.hosts import FABRIC_IP, UP_OPTIONS, prepare_machine
 from tests.support.network import datagram

@@ -15,11 +15,11 @@ from dataclasses import replace
 from itertools import pairwise
 
 from tasuki import api
-from tasuki.addresses import host_and_port
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.forwarding.packets import vxlan_header
+from tasuki.net.addresses import host_and_port
 from tasuki.workload import RMT
 from tests.api.test_inspection import FRAME
 from tests.support.cluster import deployment

@@ -5,7 +5,7 @@ import time
 
 from finsy.proto import p4r
 
-from tasuki.digests import digest
+from tasuki.values.digests import digest
 from tests.p4runtime import test_externs
 from tests.p4runtime.test_keeping import PLAIN, met, rates, submit, write
 from tests.support import externs

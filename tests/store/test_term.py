@@ -12,7 +12,6 @@ from itertools import pairwise
 import pytest
 
 from tasuki.control.orchestrator import is_dead_or_cut_off
-from tasuki.digests import digest
 from tasuki.errors import DamagedError, DeposedError, NotFoundError, UnavailableError
 from tasuki.store import (
     Timing,
@@ -28,6 +27,7 @@ from tasuki.store import (
 from tasuki.store.backends.interface import KeyRange, StoreWrite, Usage
 from tasuki.store.election import bid
 from tasuki.store.fence import HEAD_KEY, Head
+from tasuki.values.digests import digest
 from tests.support.waiting import until
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)

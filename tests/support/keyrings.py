@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from tasuki.private_files import replace_file
+from tasuki.system.private_files import replace_file
 from tasuki.wire.keyring import Keyring, Keys
 
 

@@ -12,11 +12,11 @@ from dataclasses import replace
 from pathlib import Path
 
 from tasuki import p4
-from tasuki.addresses import host_and_port
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster, running_machine
 from tasuki.cluster.layout.machines import draft_cluster
 from tasuki.fabric import Fabric
+from tasuki.net.addresses import host_and_port
 from tasuki.p4 import Assign, Const, op
 from tests.support import cluster
 from tests.support.programs import samples

@@ -4,9 +4,10 @@ import copy
 import json
 from pathlib import Path
 
-from tasuki import frames, p4, trial
+from tasuki import p4, trial
 from tasuki.client.files import read_deployment
 from tasuki.fabric import read_service
+from tasuki.net import frames
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 

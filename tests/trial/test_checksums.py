@@ -1,8 +1,8 @@
 import pytest
 
-from tasuki import frames
-from tasuki.checksums import has_wrong_checksum
 from tasuki.errors import InputError
+from tasuki.net import frames
+from tasuki.net.checksums import has_wrong_checksum
 
 ENDS = [("10.0.0.1:5", "10.0.0.2:80"), ("[2001:db8::1]:5", "[2001:db8::2]:80")]
 

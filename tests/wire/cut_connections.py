@@ -6,7 +6,7 @@ import json
 import socket
 import subprocess
 
-from tasuki import tcp
+from tasuki.net import tcp
 from tests.support.waiting import until
 
 CUT = "add table inet cut; add chain inet cut in { type filter hook input priority 0; policy drop; }"

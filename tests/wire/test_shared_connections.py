@@ -8,7 +8,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 from h2.connection import H2Connection
 
-from tasuki.grpc_channel import GrpcChannel
+from tasuki.net.grpc_channel import GrpcChannel
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, connect, relay, service, stalls
 from tests.support.waiting import PATIENCE_S

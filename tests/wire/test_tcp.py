@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from tasuki import tcp
+from tasuki.net import tcp
 from tests.support.hosts import ISOLATED
 
 

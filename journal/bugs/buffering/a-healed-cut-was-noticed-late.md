@@ -7,7 +7,7 @@
 process's patience of up to a minute.
 
 **Fix.** A dial makes a fresh attempt four times a second, and gives up after 5 s. A connection whose segments go unacknowledged
-gets no such patience (`tasuki/tcp.py`).
+gets no such patience (`tasuki/net/tcp.py`).
 
 **Test.** `tests/wire/test_tcp.py`, which tests those parts, and no whole cluster.
 

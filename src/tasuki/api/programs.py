@@ -4,9 +4,9 @@ from typing import Annotated, Literal
 
 from pydantic import BeforeValidator, Field, PlainSerializer
 
-from tasuki import frames
 from tasuki.api.base import HEX_PATTERN, Document, Input
 from tasuki.errors import InputError
+from tasuki.net import frames
 
 _WIDEST_NUMBER_BITS = 128
 

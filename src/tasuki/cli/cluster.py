@@ -94,8 +94,8 @@ def up(
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.service import Conduct
     from tasuki.cluster.up import Choices, rehearse_taking_over, up_again, up_alone, up_as
-    from tasuki.logs import configure_logging
     from tasuki.software import THIS_SOFTWARE
+    from tasuki.system.logs import configure_logging
 
     configure_logging("supervisor")
     folder = StateFolder(state)

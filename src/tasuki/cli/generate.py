@@ -130,7 +130,7 @@ def import_topology(
 
 def imported(source: str, model: "SwitchModel", mbps: float, *, stock: bool = False) -> "Fabric":
     """Make a fabric of another tool's topology, and say what is guessed and what is left out."""
-    from tasuki.printable import printable
+    from tasuki.values.printable import printable
     from tasuki.workload import read_topology
 
     topology = read_topology(source, stock=stock)

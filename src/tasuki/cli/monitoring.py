@@ -31,8 +31,8 @@ def prometheus(folder: Annotated[Path, typer.Argument(help="The folder to write.
     from tasuki import api
     from tasuki.client import Client
     from tasuki.cluster.state import StateFolder
-    from tasuki.digests import digest
     from tasuki.errors import NotFoundError
+    from tasuki.values.digests import digest
 
     name = "prometheus-" + digest(socket.gethostname().encode() + bytes(folder.resolve()))[:8]
     with Client.from_state(state) as client:
@@ -49,7 +49,7 @@ def write_configuration(folder: Path, cluster: "ClusterInfo", token: str) -> Non
     import yaml
 
     from tasuki.cluster.state import shut_out_writers
-    from tasuki.private_files import replace_file
+    from tasuki.system.private_files import replace_file
 
     job = {
         "job_name": "tasuki",

@@ -12,7 +12,7 @@ from tasuki.cli import cluster, demo, generate, membership, monitoring, place, r
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote import hardware
 from tasuki.errors import TasukiError
-from tasuki.printable import printable
+from tasuki.values.printable import printable
 
 
 class _Root(TyperGroup):

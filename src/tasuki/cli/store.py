@@ -221,7 +221,7 @@ def serve(state: State) -> None:
     """
     from tasuki.cluster import StateFolder
     from tasuki.cluster.store_access import serve_members
-    from tasuki.logs import configure_logging
+    from tasuki.system.logs import configure_logging
 
     configure_logging("supervisor")
     say = partial(typer.echo, "Started. The store answers once all three members run. Ctrl-C ends it here.")

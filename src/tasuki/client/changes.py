@@ -13,11 +13,11 @@ from tasuki.client.client import Client
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
 from tasuki.inputs import plain_entries
-from tasuki.json_text import parse_json
 from tasuki.p4.faults import names_ending_in
 from tasuki.p4.key_conversion import CannotFollowError, RowKey
 from tasuki.p4.limits import LARGE_ROWS_BYTES, MAX_SIZE
 from tasuki.p4.source_rows import PriorityMap
+from tasuki.values.json_text import parse_json
 
 Key = TypeVar("Key", bound=Hashable)
 Thing = TypeVar("Thing")

@@ -3,12 +3,12 @@
 from collections.abc import Iterable
 
 from tasuki import api
-from tasuki.digests import chunk_name
 from tasuki.errors import InputError
 from tasuki.inputs import plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
-from tasuki.json_text import rows_in
 from tasuki.p4.limits import LARGE_ROWS_BYTES
+from tasuki.values.digests import chunk_name
+from tasuki.values.json_text import rows_in
 
 _MOST_VAIN_SEARCHES = 8
 """Each failed search reads the rest of the document."""

@@ -13,10 +13,10 @@ from tasuki import api
 from tasuki.client.calls import LONG_TIMEOUT_S, READ_TIMEOUT_S, SOLVE_TIMEOUT_S, Answer, Calls, api_path
 from tasuki.client.chunks import as_stored, with_chunks_named
 from tasuki.client.transport import HttpRequest
-from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.p4 import require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
+from tasuki.values.digests import digest
 
 _GUARD_POLL_S = 0.25
 

@@ -17,7 +17,6 @@ import msgspec
 import structlog
 
 from tasuki import api
-from tasuki.addresses import host_and_port
 from tasuki.api.hardware import ROTATION_PATIENCE_S
 from tasuki.cluster import ended_token
 from tasuki.cluster.layout import rotation
@@ -27,6 +26,7 @@ from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, dump_fabric, load_fabric
+from tasuki.net.addresses import host_and_port
 from tasuki.software import NO_COMMON_PROTOCOL, THIS_SOFTWARE
 
 _IDLE_S, _BUSY_S = 1.0, 0.1

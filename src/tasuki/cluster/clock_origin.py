@@ -5,7 +5,7 @@ Before 0.6.0 they counted from the machine's boot. An upgraded cluster on one ma
 
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import StateFolder
-from tasuki.program_clock import booted_us
+from tasuki.system.program_clock import booted_us
 
 
 def of(blueprint: Blueprint) -> int:

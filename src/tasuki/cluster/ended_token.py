@@ -12,7 +12,7 @@ from tasuki.cluster.layout import drafting, rotation
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.state import StateFolder
-from tasuki.private_files import create_for_folders_owner
+from tasuki.system.private_files import create_for_folders_owner
 
 _POLL_S = 0.05
 _RENEWED_WITHIN_S = 30.0

@@ -18,7 +18,6 @@ import httpx
 import msgspec
 import structlog
 
-from tasuki import priorities, shared_files
 from tasuki.cluster.agent import Agent, TakePort, can_spare, check_software
 from tasuki.cluster.former_seats import FormerSeats
 from tasuki.cluster.layout import membership, rotation
@@ -29,8 +28,9 @@ from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.requests import ChangeLayout, Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError
-from tasuki.private_files import replace_file
 from tasuki.software import THIS_SOFTWARE, SoftwareVersion
+from tasuki.system import priorities, shared_files
+from tasuki.system.private_files import replace_file
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 from tasuki.wire.listener import Listener

@@ -16,7 +16,7 @@ from urllib.parse import quote
 import msgspec
 
 from tasuki.errors import ConflictError, NotFoundError
-from tasuki.private_files import create_for_folders_owner, replace_file
+from tasuki.system.private_files import create_for_folders_owner, replace_file
 
 _PROCESSES_END_WITHIN_S = 10.0
 _LONGEST_LOG_BYTES = 32 << 20

@@ -12,7 +12,6 @@ from collections.abc import Callable, Collection
 import structlog
 import uvloop
 
-from tasuki.addresses import host_and_port
 from tasuki.control.collecting import collect_garbage
 from tasuki.control.compiling.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
@@ -30,13 +29,14 @@ from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.errors import DamagedError, DeposedError, IncompatibleError
 from tasuki.fabric import Fabric
+from tasuki.net.addresses import host_and_port
 from tasuki.place import Network
-from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout.model.records import HomeRecord
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import LeaderTerm, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING
 from tasuki.store.pulse import start_pulse
+from tasuki.system.program_clock import PROGRAM_CLOCK
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0

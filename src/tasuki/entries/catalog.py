@@ -12,7 +12,7 @@ from tasuki.entries.items import Body, ItemKind, Space
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows, size_bytes_of
 from tasuki.entries.schema import Schema
 from tasuki.errors import InputError
-from tasuki.memo import recall
+from tasuki.values.memo import recall
 
 _MEMORY_FOR_AN_ITEM_BYTES = 250
 

@@ -24,9 +24,9 @@ from tasuki.entries.updates import (
     Verb,
 )
 from tasuki.errors import InputError
-from tasuki.json_text import reject_repeated_keys
 from tasuki.p4.faults import decode, find
 from tasuki.p4.limits import MAX_MATCH_WORDS
+from tasuki.values.json_text import reject_repeated_keys
 
 _UNLESS_GIVEN = Keeps.TIMEOUT | Keeps.METADATA | Keeps.RATES
 

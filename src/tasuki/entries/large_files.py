@@ -16,13 +16,13 @@ import zstandard
 from msgspec.structs import replace
 
 from tasuki import p4
-from tasuki.digests import chunk_name, digest
 from tasuki.entries import _reading
 from tasuki.entries.runs import tables_named_in
 from tasuki.errors import InputError
-from tasuki.json_text import rows_in
 from tasuki.p4.faults import shown
 from tasuki.p4.limits import LARGE_ROWS_BYTES
+from tasuki.values.digests import chunk_name, digest
+from tasuki.values.json_text import rows_in
 
 _MOST_GAPS_BYTES = 8 << 20
 _LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES = 256 << 10, 512 << 10

@@ -10,12 +10,12 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
 from tasuki.fabric.service import MOST_PASSES, NO_VNI, Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, StockSwitch, Switch, SwitchModel
 from tasuki.fabric.yaml_text import parse_yaml
-from tasuki.json_text import as_utf8, parse_json
+from tasuki.net.addresses import host_and_port
+from tasuki.values.json_text import as_utf8, parse_json
 
 _DROP_PORT = 511
 _MOST_STOCK_PORTS = 256

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 
 class StageUse(NamedTuple):

@@ -11,7 +11,7 @@ from typing import Any
 import yaml
 
 from tasuki.errors import InputError
-from tasuki.json_text import whole_if_possible
+from tasuki.values.json_text import whole_if_possible
 
 _TAG = "tag:yaml.org,2002:"
 _PLAIN_VALUES = {

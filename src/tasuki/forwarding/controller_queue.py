@@ -28,9 +28,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from tasuki.digests import digest
 from tasuki.forwarding.cpu_port import UNREAD, WAIT_FOR_A_LISTENER_S, Origin
 from tasuki.forwarding.node import DIGEST_CHANGED, DIGEST_UNREAD, QueueSummary
+from tasuki.values.digests import digest
 
 ROOM_BYTES = 16 << 20
 MOST_UNCONFIRMED_BYTES = 1 << 20

@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 
-from tasuki.collector import collector_paused
 from tasuki.errors import InputError
 from tasuki.fabric import parse_document, parse_value
 from tasuki.inputs.bounds import require_bounded
@@ -17,10 +16,11 @@ from tasuki.inputs.commands import are_commands, entries_from_commands
 from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
 from tasuki.inputs.sources import read_sources
-from tasuki.json_text import as_utf8, compact, parse_json, reject_repeated_keys
 from tasuki.p4 import BINARY_P4INFO_PREFIX, require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
+from tasuki.system.collector import collector_paused
+from tasuki.values.json_text import as_utf8, compact, parse_json, reject_repeated_keys
 
 COMPILER_KEYS = ("defines", "include_dirs")
 """The keys that tell p4c how to compile a file's program. They are never sent to the server."""

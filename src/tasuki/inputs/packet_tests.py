@@ -6,8 +6,8 @@ from typing import Annotated, Any
 
 import msgspec
 
-from tasuki import frames
 from tasuki.errors import InputError
+from tasuki.net import frames
 from tasuki.p4 import DROP_PORT
 from tasuki.p4.faults import ErrorContext, Value, shown, unknown
 

@@ -43,8 +43,8 @@ from tasuki.place import (
 )
 from tasuki.place.hosts import Site, idle_share_is_low
 from tasuki.place.scraps import hosts_wanted, plan_carving
-from tasuki.priorities import available_cores
 from tasuki.split import Solver
+from tasuki.system.priorities import available_cores
 
 _ONLY_PASS = 0.7
 """The part of the time that is for splitting, with a solver that cannot improve on its first split."""

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 import xxhash
 from msgspec.structs import astuple
 
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 ROW_ID_BITS = 53  # The most that every JSON parser keeps exact.
 

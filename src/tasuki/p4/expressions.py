@@ -7,7 +7,7 @@ it is not 0. The writer puts back the conversions that BMv2 wants, all of which 
 from collections.abc import Callable, Iterable, Iterator
 from typing import Literal, NamedTuple
 
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 VALID = "$valid$"
 

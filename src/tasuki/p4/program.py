@@ -26,7 +26,7 @@ from msgspec.structs import astuple
 from tasuki.p4.entries import Call, Entry, Masked
 from tasuki.p4.expressions import VALID, Expression, Field, LastField, Lookahead
 from tasuki.p4.statements import Assign, Calculation, FieldFootprint, Statement, footprint_of
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 DROP_PORT = 511
 PASS_PORT = DROP_PORT

@@ -10,7 +10,6 @@ from typing import Annotated, Any
 import msgspec
 
 from tasuki.errors import InputError, UnsupportedError
-from tasuki.memo import recall
 from tasuki.p4.digests import digest_entries
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.faults import (
@@ -39,6 +38,7 @@ from tasuki.p4.rekeying import state_id
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
 from tasuki.p4.settings import SettingsFile
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
+from tasuki.values.memo import recall
 
 _RowKey = tuple[tuple[Match, ...], int]
 """A match and a priority."""

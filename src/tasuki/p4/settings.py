@@ -6,11 +6,11 @@ from functools import partial
 
 import msgspec
 
-from tasuki.memo import recall
 from tasuki.p4.digests import DigestEntry
 from tasuki.p4.faults import Document, ErrorContext, Value, decode, encoded
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.p4.metering.rates import MeterEntry
+from tasuki.values.memo import recall
 
 Member = Value | list[Value]
 """A member of a value set: one value for each key of the select that uses it."""

@@ -14,7 +14,7 @@ from tasuki.p4.limits import words
 from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
 from tasuki.p4.types.recoding import Recoding
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 
 class KeySignature(Record, frozen=True):

@@ -11,7 +11,7 @@ from msgspec import structs
 
 from tasuki.p4.expressions import Expression, Field, Operator, fields_and_operators, rewrite
 from tasuki.p4.hashes import Crc
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 
 @dataclass(frozen=True, slots=True)

@@ -53,7 +53,7 @@ from tasuki.p4.statements import (
     WriteRegister,
     operands,
 )
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 FRAME_BYTES = 1514
 """The packet that is charged for. A longer one can cost more, but only in proportion to its length."""

@@ -19,8 +19,8 @@ from google.protobuf.message import DecodeError
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.digests import digest
 from tasuki.p4runtime.values import invalid
+from tasuki.values.digests import digest
 
 DEFAULT_ROLE = ""
 MOST_ROLES = 64

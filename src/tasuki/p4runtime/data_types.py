@@ -10,9 +10,9 @@ from functools import cached_property
 
 from finsy.proto import p4d, p4t
 
-from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.p4runtime.values import to_bytes, to_signed_bytes
+from tasuki.values.digests import digest
 
 _DEEPEST_NESTING = 16
 _MOST_NESTED_MEMBERS = 1 << 16

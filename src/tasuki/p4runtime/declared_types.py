@@ -5,7 +5,6 @@ from functools import partial
 
 from finsy.proto import p4i, p4t
 
-from tasuki.memo import recall
 from tasuki.p4.faults import ErrorContext
 from tasuki.p4.types.description import (
     ERROR,
@@ -21,6 +20,7 @@ from tasuki.p4.types.description import (
 from tasuki.p4.types.inference import Declarations, describe
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.p4info import read_p4info
+from tasuki.values.memo import recall
 
 
 def types_of(program: bytes, p4info: str | None) -> Types:

@@ -10,10 +10,11 @@ from functools import lru_cache
 import msgspec
 from finsy.proto import p4d, p4i, p4r
 
-from tasuki import digests, p4
+from tasuki import p4
 from tasuki.entries import ContentsView, TableEntry
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.values import field_head, invalid
+from tasuki.values import digests
 
 Values = tuple[tuple[int, ...], bytes]
 """One digest, as a switch gives it: each member's width, and the members in whole little-endian words."""

@@ -14,12 +14,12 @@ from google.protobuf import json_format, text_format
 from google.protobuf.message import DecodeError
 
 from tasuki import p4
-from tasuki.digests import digest
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.memo import recall
 from tasuki.p4.access import signed_registers
 from tasuki.p4runtime.packets import MOST_FIELDS
+from tasuki.values.digests import digest
+from tasuki.values.memo import recall
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
 

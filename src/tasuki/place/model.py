@@ -6,7 +6,6 @@ from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import TypeVar
 
-from tasuki.digests import digest
 from tasuki.fabric import (
     Fabric,
     Needs,
@@ -22,6 +21,7 @@ from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
 from tasuki.shards import Forks
 from tasuki.split.result import Split
+from tasuki.values.digests import digest
 
 Load = Mapping[tuple[str, str], float]
 """Mbit/s on each direction of a link between switches."""

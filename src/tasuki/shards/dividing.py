@@ -12,11 +12,11 @@ from tasuki.entries import ItemChange, items
 from tasuki.entries.excerpts import ExcerptRows
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows, as_rows
 from tasuki.entries.rows import Steps
-from tasuki.memo import recall
 from tasuki.shards.placement import AtHome, InOrder, RowOrder, order_of
 from tasuki.shards.sharding import ArrayShards, Sharding, TableShards, holders_of_the_default, shard_name
 from tasuki.shards.steering import directory_name
 from tasuki.shards.tables import passing_on
+from tasuki.values.memo import recall
 
 _CHANGES_IN_A_STEP = 500
 

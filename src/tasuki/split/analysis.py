@@ -5,11 +5,11 @@ from functools import partial
 
 from tasuki import p4
 from tasuki.fabric import Refusal
-from tasuki.memo import leave, recall, take_what_was_left
 from tasuki.split.carry import Abstraction, abstract
 from tasuki.split.dataflow import lower
 from tasuki.split.result import Pass
 from tasuki.split.verifier import verify
+from tasuki.values.memo import leave, recall, take_what_was_left
 
 _MEMORY_FOR_A_TERM_BYTES = 2000
 

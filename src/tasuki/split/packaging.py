@@ -6,8 +6,6 @@ from functools import partial
 
 from tasuki import p4
 from tasuki.fabric import needs_of
-from tasuki.memo import recall
-from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split.analysis import as_memo_input
 from tasuki.split.carry import Abstraction, SegmentPart
 from tasuki.split.emit import segment_program
@@ -15,6 +13,8 @@ from tasuki.split.parsing import PREFIX, frame_limit_bytes
 from tasuki.split.plain import PlainSplitter
 from tasuki.split.report import carried_values
 from tasuki.split.result import RegisterShape, Split, SplitSegment, ValueOnCut
+from tasuki.system.side_by_side import Mapper, one_by_one
+from tasuki.values.memo import recall
 
 
 class SplitWriter:

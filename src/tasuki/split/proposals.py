@@ -13,7 +13,6 @@ import msgspec
 from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.side_by_side import Mapper
 from tasuki.split import search
 from tasuki.split.analysis import analyse
 from tasuki.split.carry import Abstraction, SegmentPart, WorstPacket, parts_of, witness_of
@@ -27,6 +26,7 @@ from tasuki.split.report import (
     worst_plain_cut,
 )
 from tasuki.split.result import Limits, Pass, Split, SplitSegment
+from tasuki.system.side_by_side import Mapper
 
 _SHARE_NEAR_PREVIOUS = 0.25
 

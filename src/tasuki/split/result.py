@@ -8,8 +8,8 @@ import xxhash
 
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.p4 import Field
-from tasuki.records import Record
 from tasuki.shards import Forks, Sharding
+from tasuki.values.records import Record
 
 Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]

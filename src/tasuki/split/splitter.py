@@ -11,7 +11,6 @@ from functools import partial
 from typing import Any, TypeVar
 
 from tasuki import p4
-from tasuki.collector import collector_paused
 from tasuki.entries.banks import dump_bank
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal, SwitchModel, needs_of, table_blocks
@@ -25,7 +24,6 @@ from tasuki.shards import (
     sharded_program,
     with_groups_untied,
 )
-from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split import search
 from tasuki.split.analysis import leave_analysis, verified
 from tasuki.split.forking import Isolation, cannot_fork, forked
@@ -50,6 +48,8 @@ from tasuki.split.report import (
 from tasuki.split.result import ALL_PASSES, Limits, Pass, Solver, Split, SplitSegment
 from tasuki.split.shard_refusals import of_the_source, refuse_by_size
 from tasuki.split.verifier import verify_segment, without_unused_arrays
+from tasuki.system.collector import collector_paused
+from tasuki.system.side_by_side import Mapper, one_by_one
 
 _LEAST_PLAIN_BYTES = 1
 

@@ -13,7 +13,7 @@ import h2.events
 import h2.exceptions
 from h2.settings import SettingCodes
 
-from tasuki.addresses import host_and_port
+from tasuki.net.addresses import host_and_port
 from tasuki.wire.peers import process_of
 
 _PREFIX = struct.Struct("!?I")

@@ -19,13 +19,13 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from tasuki.digests import digest
 from tasuki.errors import DamagedError, InputError, NotFoundError, UnavailableError
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import DEFAULT_TIMING, belongs_to_another, bid
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.store.term import LeaderTerm
+from tasuki.values.digests import digest
 
 _MAGIC = b"tasuki backup 1\n"
 

@@ -17,11 +17,11 @@ from dataclasses import dataclass, field, replace
 import structlog
 from zstandard import ZstdError
 
-from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.store import records
 from tasuki.store.backends.interface import MAX_OPERATIONS, KeyRange, StoreWrite
 from tasuki.store.fence import Fence
+from tasuki.values.digests import digest
 
 PREFIX = "blobs/"
 _SMALL_BYTES = 1 << 20

@@ -13,7 +13,7 @@ from itertools import islice, zip_longest
 from typing import Any, NamedTuple, Protocol
 
 from tasuki import api, p4
-from tasuki.checksums import has_wrong_checksum
+from tasuki.net.checksums import has_wrong_checksum
 from tasuki.trial.parting import Comparison, Parting
 from tasuki.trial.unsplit import MOST_COPIES, Passes, Unsplit, changed_fields, few, fields_in
 

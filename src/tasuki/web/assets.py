@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from tasuki.digests import digest
+from tasuki.values.digests import digest
 
 INDEX = "index.html"
 

@@ -13,7 +13,6 @@ from itertools import islice
 from random import Random
 
 from tasuki import p4
-from tasuki.digests import digest
 from tasuki.fabric import (
     TAG_BYTES,
     Fabric,
@@ -30,6 +29,7 @@ from tasuki.place import Bookings, Chain, Copy, Network, Outage, Placed, Placeme
 from tasuki.split import Limits, Split, SplitSegment
 from tasuki.split.packaging import segment_of
 from tasuki.split.plain import PlainSplitter
+from tasuki.values.digests import digest
 from tasuki.workload.planting import draw_routes, loadable_switches
 
 _LEAST_SCRAP_BLOCKS = 100

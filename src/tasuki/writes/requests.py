@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from tasuki.digests import digest
 from tasuki.entries import Rejection
 from tasuki.entries.runs import Checked
+from tasuki.values.digests import digest
 
 
 @dataclass(frozen=True, slots=True)

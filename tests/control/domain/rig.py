@@ -17,7 +17,6 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.control.domain import Fleet, run_controller
-from tasuki.digests import digest
 from tasuki.emulator import run_endpoint, run_switch
 from tasuki.emulator.process import serving
 from tasuki.fabric import Endpoint, Fabric, Link, Port, Switch, needs_of, pack
@@ -37,6 +36,7 @@ from tasuki.forwarding import (
     Run,
 )
 from tasuki.forwarding.entries import ordered_groups
+from tasuki.values.digests import digest
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.workload import RMT
 from tests.support.keyrings import keyring

@@ -7,7 +7,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.emulator.device.connections import MOST_BYTES_FROM_A_STRANGER
 from tasuki.emulator.device.server import MOST_STRANGERS
-from tasuki.grpc_channel import GrpcChannel
+from tasuki.net.grpc_channel import GrpcChannel
 from tasuki.wire.p4runtime import service
 from tests.control.domain.rig import bank
 from tests.support.strangers import as_stranger, connect_as_stranger, has_ended, needs_root

@@ -25,7 +25,7 @@ from tasuki.forwarding.marks import Lanes, MarkTable
 from tasuki.forwarding.messages import CellsReceipt, CellWrites
 from tasuki.forwarding.terms import Stamp
 from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
-from tasuki.program_clock import PROGRAM_CLOCK
+from tasuki.system.program_clock import PROGRAM_CLOCK
 from tests.emulator.datapath.test_datapath import IN, NEXT_TAG, OUT, TAG, Bench, frame
 from tests.emulator.datapath.test_histories import moved
 from tests.emulator.datapath.wired import ALWAYS_TICKING, UNTIMED, WiredScene

@@ -12,7 +12,7 @@ from tasuki.emulator.engine.kept_memory import KeptMemory, regions_in
 from tasuki.emulator.engine.memory import CounterArray
 from tasuki.forwarding.machine.traffic.strays import ANNOUNCED_RETRIES, Strays
 from tasuki.forwarding.packets import record, vxlan_header
-from tasuki.shared_files import SharedFile, has_room_for_sparse_files, sweep
+from tasuki.system.shared_files import SharedFile, has_room_for_sparse_files, sweep
 
 
 class Holder:

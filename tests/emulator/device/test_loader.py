@@ -11,10 +11,10 @@ from pathlib import Path
 
 import pytest
 
-from tasuki import priorities
 from tasuki.emulator.device import loading
 from tasuki.emulator.loader import LoaderLimits, WithWords, own_loader
 from tasuki.errors import InputError, UnavailableError
+from tasuki.system import priorities
 
 pytestmark = pytest.mark.timeout(60)
 

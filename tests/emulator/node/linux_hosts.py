@@ -11,7 +11,7 @@ import time
 
 from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Forward, Ingress, Phase
-from tasuki.logs import configure_logging
+from tasuki.system.logs import configure_logging
 from tasuki.wire.directory import Address
 from tests.emulator.node.rig import Rig
 from tests.support.graphs import VNI, Graph, square

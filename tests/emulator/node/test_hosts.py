@@ -20,7 +20,7 @@ from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT, Phase, SenderRule
 from tasuki.forwarding.packets import record
-from tasuki.private_files import replace_file
+from tasuki.system.private_files import replace_file
 from tasuki.wire.directory import DefaultSenders
 from tasuki.wire.socket_keeper import SocketKeeper
 from tests.emulator.node.rig import Packet, directory_of

@@ -27,7 +27,7 @@ from tasuki.forwarding.packets import (
     record,
     split_records,
 )
-from tasuki.priorities import cores_for_nodes
+from tasuki.system.priorities import cores_for_nodes
 from tasuki.wire.overload import NoticeSeverity, OverloadRelay, notice_socket, take_notices
 from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import VNI, square, stateless

@@ -13,10 +13,10 @@ from collections import Counter
 
 import pytest
 
-from tasuki import tcp
 from tasuki.emulator.datapath.frames import ALIVE, FENCED, HEADER
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Phase
+from tasuki.net import tcp
 from tasuki.wire.trains import SO_ATTACH_FILTER, attach_program
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from rich.console import Console
 
-from tasuki import api, frames
+from tasuki import api
 from tasuki.cli.demo import controller, scenes
 from tasuki.cli.demo.stock import for_a_lab
 from tasuki.cluster import RunningCluster, running_cluster
@@ -18,6 +18,7 @@ from tasuki.cluster.stock_lab import running_lab
 from tasuki.emulator.traffic import Traffic, TrafficVersion
 from tasuki.errors import TasukiError
 from tasuki.fabric import load_fabric
+from tasuki.net import frames
 from tasuki.wire.p4runtime.connect import Credentials
 
 _REFRESH_S = 0.1

@@ -2,8 +2,9 @@
 
 from collections.abc import Sequence
 
-from tasuki import api, frames
+from tasuki import api
 from tasuki.cli.display.words import Lines, plain, table
+from tasuki.net import frames
 
 _NEARLY_FULL = 0.8
 

@@ -9,7 +9,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from tasuki import api
-from tasuki.printable import printable
+from tasuki.values.printable import printable
 
 Lines = Iterator[RenderableType]
 Cell = Text | str | int | None

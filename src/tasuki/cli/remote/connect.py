@@ -40,7 +40,7 @@ def connect(
     Example:
       tasuki connect firewall --listen 127.0.0.1:9559
     """
-    from tasuki.addresses import host_and_port
+    from tasuki.net.addresses import host_and_port
     from tasuki.wire.directory import Address
     from tasuki.wire.p4runtime.connect import Credentials, Guests, run_proxy
 

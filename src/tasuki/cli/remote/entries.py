@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from tasuki.cli.remote.options import Name, remote
-from tasuki.printable import printable, printable_json
+from tasuki.values.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki import api

@@ -12,7 +12,7 @@ import typer
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.options import Defines, IncludeDirs, Name, Rename, preprocessing, remote
 from tasuki.errors import NotFoundError
-from tasuki.printable import printable, printable_json
+from tasuki.values.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
@@ -164,8 +164,9 @@ def trace(
       tasuki trace firewall --port 1 --frame ffffffffffff02000000000108060001
       tasuki trace firewall.yaml --port 1 --dst 10.0.2.2:53 --as-test >> tests.yaml
     """
-    from tasuki import api, frames
+    from tasuki import api
     from tasuki.cli import display
+    from tasuki.net import frames
 
     if (frame is None) == (destination is None):
         raise typer.BadParameter("give either --dst or --frame")

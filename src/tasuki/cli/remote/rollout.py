@@ -9,7 +9,7 @@ from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.deployments import Wait, submit
 from tasuki.cli.remote.options import Name, Timeout, remote
 from tasuki.errors import ConflictError
-from tasuki.printable import printable, printable_json
+from tasuki.values.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session

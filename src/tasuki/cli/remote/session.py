@@ -12,7 +12,7 @@ from rich.console import Console, RenderableType
 from tasuki import api
 from tasuki.cli import display
 from tasuki.client import Client
-from tasuki.printable import printable, printable_json
+from tasuki.values.printable import printable, printable_json
 
 Answer = TypeVar("Answer")
 

@@ -28,8 +28,8 @@ from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint, Seat
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.private_files import replace_file
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
+from tasuki.system.private_files import replace_file
 from tasuki.wire.listener import Listener, tcp_listener
 from tasuki.wire.peers import Origin
 from tasuki.wire.security import server_context

@@ -12,7 +12,7 @@ import msgspec
 
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import InputError
-from tasuki.private_files import replace_file
+from tasuki.system.private_files import replace_file
 from tasuki.wire.directory import LOOPBACK_ONLY, Address, DefaultSenders, Directory, NodeAddresses, Tls
 from tasuki.wire.keyring import Keyring, Keys
 

@@ -25,7 +25,6 @@ from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
-from tasuki import priorities
 from tasuki.cluster.processes.messages import (
     RELEASE_SIGNAL,
     Event,
@@ -36,6 +35,7 @@ from tasuki.cluster.processes.messages import (
 )
 from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
+from tasuki.system import priorities
 
 if TYPE_CHECKING:
     from tasuki.emulator.loader import LoaderService

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.fabric import load_fabric
-from tasuki.logs import configure_logging
+from tasuki.system.logs import configure_logging
 
 if TYPE_CHECKING:
     from tasuki.emulator.loader import LoaderService

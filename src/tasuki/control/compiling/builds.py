@@ -12,7 +12,6 @@ from tasuki import stock
 from tasuki.control.compiling.inheritance import Arrays, inherit_arrays, refuse_data_loss, registers_as_cut
 from tasuki.control.compiling.presets import encode_given
 from tasuki.control.compiling.request import ParsedRequest, read_request
-from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.entries.banks import fit_together, without_packed_rows
 from tasuki.entries.groups import check_groups
@@ -20,7 +19,6 @@ from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding.pages import RegisterCopy
-from tasuki.memo import recall, without_memo
 from tasuki.p4 import (
     EGRESS_SESSIONS,
     FAN_OUT_TABLES,
@@ -49,7 +47,6 @@ from tasuki.place import Chain, ChainSegment
 from tasuki.place.reserve import memory_faults
 from tasuki.rollout import Build, Compiled, CompileJob, Draft
 from tasuki.shards import ArrayShards, Sharding, program_for_banks
-from tasuki.side_by_side import one_by_one, side_by_side
 from tasuki.split import (
     Split,
     SplitSegment,
@@ -60,7 +57,10 @@ from tasuki.split import (
     tables_left_out,
     with_omissions,
 )
+from tasuki.system.side_by_side import one_by_one, side_by_side
 from tasuki.trial import VersionSandbox
+from tasuki.values.digests import digest
+from tasuki.values.memo import recall, without_memo
 from tasuki.writes import KeptEntries
 
 _WORTH_FORKS_SEGMENTS, _WORTH_A_FORK_BYTES = 4, 400_000

@@ -14,16 +14,16 @@ import numpy
 from numpy.typing import NDArray
 
 from tasuki import api, p4
-from tasuki.digests import digest
 from tasuki.entries import Verb, items
 from tasuki.entries.large_files import TextChunk, chunks_in, with_in_place_of_chunks
 from tasuki.entries.packed import Chunk, as_rows
 from tasuki.entries.runs import JsonReader, UpdateRun
 from tasuki.errors import InputError
 from tasuki.inputs import plain_row
-from tasuki.json_text import parse_json
-from tasuki.memo import recall
 from tasuki.p4.faults import ErrorContext, decode, names_ending_in
+from tasuki.values.digests import digest
+from tasuki.values.json_text import parse_json
+from tasuki.values.memo import recall
 
 _MEMORY_FOR_A_ROW_BYTES = 1000
 _Hashes = NDArray[numpy.int64]

@@ -11,7 +11,6 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from tasuki.control.compiling.presets import PresetsByName, inherit_presets
-from tasuki.digests import digest
 from tasuki.fabric import Reason, Refusal
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.forwarding import Register
@@ -21,6 +20,7 @@ from tasuki.rollout import CompileJob
 from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.shards import ArrayShards, Sharding, sharded_presets, sharded_program
 from tasuki.split import RegisterShape
+from tasuki.values.digests import digest
 
 MOST_UNUSED_REGISTERS, MOST_UNUSED_REGISTER_BYTES = 1024, 64 << 20
 _COUNTS_STAY = " What they have counted is kept, and a cell that comes back goes on from there."

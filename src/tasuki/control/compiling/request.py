@@ -15,15 +15,13 @@ from typing import Annotated
 import msgspec
 
 from tasuki import p4
-from tasuki.addresses import host_and_port
 from tasuki.control.compiling.file_rows import load_chunked_entries
-from tasuki.digests import digest
 from tasuki.entries.large_files import StoredDocument, TextChunk, take_chunks_out, to_store, with_texts
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
-from tasuki.json_text import as_utf8, whole_if_possible
+from tasuki.net.addresses import host_and_port
 from tasuki.p4.bmv2.unnamed import KeptNames, with_kept_names
 from tasuki.p4.faults import ErrorContext, Value, decode
 from tasuki.p4.limits import MAX_NAME_LENGTH
@@ -31,6 +29,8 @@ from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.p4.types.description import Types
 from tasuki.p4runtime.declared_types import types_of
 from tasuki.p4runtime.p4info import as_described, has_string_types, require_some_content
+from tasuki.values.digests import digest
+from tasuki.values.json_text import as_utf8, whole_if_possible
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")

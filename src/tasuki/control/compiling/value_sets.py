@@ -18,7 +18,6 @@ from typing import Any, NamedTuple
 import msgspec
 
 from tasuki import p4
-from tasuki.digests import digest
 from tasuki.p4.bmv2.schema import StateJson
 from tasuki.p4.faults import Value, read_number
 from tasuki.p4.key_conversion import MeaningLostError, recoded
@@ -28,6 +27,7 @@ from tasuki.p4.types.recoding import recoding_between
 from tasuki.p4runtime.declared_types import types_of
 from tasuki.p4runtime.p4info import fields_of_value_set, read_p4info
 from tasuki.p4runtime.value_sets import redivided
+from tasuki.values.digests import digest
 
 _TEMPORARY = re.compile(r"tmp(_\d+)*")
 

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable
 from cachetools import LRUCache
 
 from tasuki.control.domain.messages import BlobPiece
-from tasuki.digests import digest
 from tasuki.errors import NotFoundError
+from tasuki.values.digests import digest
 
 # Content is wanted again within a rollout, and hardly ever after it.
 _MOST_BYTES = 8 << 20

@@ -10,13 +10,13 @@ from functools import partial
 import msgspec
 import structlog
 
-from tasuki.cancelling import unless_cancelled
 from tasuki.control.domain.blobs import FetchedBlobs
 from tasuki.control.domain.holdings import NodeHoldings, Preparation, Wanted, banks_of_all
 from tasuki.control.domain.messages import Configure, FromController, Outranked, RelayedFeed, ReportPatch
 from tasuki.control.domain.spares import SpareChannels
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
-from tasuki.grpc_channel import NodeChannel
+from tasuki.net.grpc_channel import NodeChannel
+from tasuki.system.cancelling import unless_cancelled
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import EncodedFed, NodeClient

@@ -19,7 +19,6 @@ import structlog
 from cachetools import LRUCache
 from grpclib.const import Status
 
-from tasuki.cancelling import unless_cancelled
 from tasuki.control.domain import messages
 from tasuki.control.domain.assignments import Assignments
 from tasuki.control.domain.messages import FromController, FromLeader
@@ -31,6 +30,7 @@ from tasuki.forwarding.cpu_port import Entered
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.p4runtime.hits import Hits
+from tasuki.system.cancelling import unless_cancelled
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs

@@ -6,7 +6,7 @@ sees them end first, as if the connection had closed.
 
 import asyncio
 
-from tasuki.grpc_channel import NodeChannel
+from tasuki.net.grpc_channel import NodeChannel
 from tasuki.wire.directory import Address
 
 _KEPT_FOR_S = 5.0

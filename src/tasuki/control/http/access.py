@@ -25,14 +25,14 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
 from tasuki.control.views import DeploymentCounts
-from tasuki.digests import digest, digest_of_file
 from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
-from tasuki.json_text import as_utf8, reject_repeated_keys
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
 from tasuki.rollout.intent import repeats, tenancy
 from tasuki.rollout.model.deployment_records import Version
 from tasuki.store import current_leader
+from tasuki.values.digests import digest, digest_of_file
+from tasuki.values.json_text import as_utf8, reject_repeated_keys
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 

@@ -5,13 +5,13 @@ import re
 import time
 
 from tasuki.control.http import operator_tokens
-from tasuki.digests import digest
 from tasuki.errors import ForbiddenError
 from tasuki.rollout import Requester, State
 from tasuki.rollout.intent import tokens
 from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.model.retention import owner_of_author
+from tasuki.values.digests import digest
 from tasuki.wire.keyring import Keys
 
 _PREFIX = "named-"

@@ -15,11 +15,11 @@ from functools import partial
 import httpx
 
 from tasuki.control.leading.leader import Leader
-from tasuki.digests import digest
 from tasuki.errors import UnavailableError
 from tasuki.rollout import Situation, State
 from tasuki.rollout.model.records import OperatorToken
 from tasuki.store import Store, current_leader
+from tasuki.values.digests import digest
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keys
 from tasuki.wire.plain_http import checking_listeners_async

@@ -24,9 +24,9 @@ from tasuki.forwarding import DeclaredShape
 from tasuki.forwarding.packets import drop_after_segment
 from tasuki.forwarding.pages import RegisterCopy, presets_of
 from tasuki.inputs import read_tests
-from tasuki.json_text import parse_json
 from tasuki.p4.presets import as_given
 from tasuki.rollout.model.inheritance import Inheritance
+from tasuki.values.json_text import parse_json
 
 _NEW = "the new version"
 

@@ -27,11 +27,11 @@ from tasuki.errors import ConflictError, NotFoundError, OvertakenError, Unavaila
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.pages import cast_number, presets_of
 from tasuki.p4 import presets_in_bank
-from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout import Build, Deployment, Situation, State
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.routing.router import holders_of
 from tasuki.shards import Sharding, Slice
+from tasuki.system.program_clock import PROGRAM_CLOCK
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 
 LONGEST_WAIT_FOR_AN_OWNER_S = 10.0

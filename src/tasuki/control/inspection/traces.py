@@ -32,11 +32,11 @@ from tasuki.fabric import Port
 from tasuki.forwarding import DeclaredShape, Deliver, Ingress, NextHop, Page, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.forwarding.packets import drop_after_segment
-from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.shards import shard_name, sharded_entries
 from tasuki.split import Split
+from tasuki.system.program_clock import PROGRAM_CLOCK
 from tasuki.trial import Passes, changed_fields, copies_of
 
 MOST_COPIES = 64

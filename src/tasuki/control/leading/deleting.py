@@ -13,13 +13,13 @@ from functools import partial
 from tasuki.control.leading.files import Files
 from tasuki.control.leading.leader import Leader
 from tasuki.control.persistence.store_room import require_room, room_for_deleted_bytes
-from tasuki.digests import digest
 from tasuki.entries.items import encode
 from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableError
 from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
 from tasuki.rollout.intent import trash
 from tasuki.rollout.model.deployment_records import Deleted, Remains
 from tasuki.rollout.model.inheritance import InheritanceChangedError
+from tasuki.values.digests import digest
 
 _LOOK_FOR_EXPIRED_EVERY_S = 60.0
 

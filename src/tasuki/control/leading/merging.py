@@ -29,7 +29,6 @@ from tasuki.control.leading.files import Files
 from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
-from tasuki.digests import digest
 from tasuki.entries import Catalog, ContentsView, Schema, Space
 from tasuki.entries.comparing import Differences
 from tasuki.entries.drift import Drift, drift_from
@@ -46,6 +45,7 @@ from tasuki.rollout.model import history
 from tasuki.rollout.model.deployment_records import EntriesChange, KeptFiles, Version
 from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.split import tables_left_out
+from tasuki.values.digests import digest
 from tasuki.writes import KeptEntries
 
 _MODES = {None: Mode.MERGE, True: Mode.KEEP, False: Mode.REPLACE}

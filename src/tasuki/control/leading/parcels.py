@@ -9,7 +9,6 @@ import msgspec
 from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.leading.deleting import remains_of
 from tasuki.control.recovery import state_of
-from tasuki.digests import digest
 from tasuki.entries import Catalog
 from tasuki.entries.edits import SetAside
 from tasuki.entries.items import encode
@@ -18,6 +17,7 @@ from tasuki.entries.merging import writes_in
 from tasuki.errors import InputError, NotFoundError
 from tasuki.rollout.model.deployment_records import Remains
 from tasuki.store import Backup, BackupBlobs
+from tasuki.values.digests import digest
 from tasuki.writes import log
 from tasuki.writes.replaying import replay
 

@@ -19,9 +19,9 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import api, errors
 from tasuki.control.leading.leader import Leader
-from tasuki.digests import digest
 from tasuki.rollout.intent import repeats
 from tasuki.rollout.model.refusal_records import TurnedDown
+from tasuki.values.digests import digest
 
 _LONGEST_MESSAGE = 2000
 _MOST_REASONS_BYTES = 64 << 10

@@ -19,10 +19,10 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import batches, configs, missing, ports, reads, streams
 from tasuki.control.p4runtime.switch import STALL_S, Controllers, Pipelines, TenantSwitch
-from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbitration
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout.intent import tenancy
+from tasuki.values.digests import digest
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S, Relay

@@ -11,7 +11,6 @@ from tasuki import p4
 from tasuki.control.persistence import schema
 from tasuki.control.persistence.conversion import Conversion
 from tasuki.control.persistence.old_entries import SET_BY_A_CONTROLLER
-from tasuki.digests import digest
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import DeclaredShape, Page, Presets, cast_presets, presets_of
 from tasuki.forwarding.snapshots import Snapshot
@@ -21,6 +20,7 @@ from tasuki.p4.runtime import load_presets
 from tasuki.p4runtime.p4info import register_signs
 from tasuki.rollout import Build, Release
 from tasuki.rollout.model.deployment_records import Version
+from tasuki.values.digests import digest
 
 _FIRST_COMPILER_THAT_CLEARS = 1
 _FIRST_COMPILER_THAT_CASTS = 2

@@ -16,7 +16,6 @@ from tasuki.control.compiling.builds import catalog_of, decode_split
 from tasuki.control.compiling.key_changes import correct_key_changes, inherit_key_changes, tables_to_check
 from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.conversion import BlobStore, Conversion
-from tasuki.digests import digest
 from tasuki.entries import Catalog, Contents, ItemChange, ItemKind, Schema, Space, items, starting_entries
 from tasuki.entries.banks import dump_bank
 from tasuki.entries.edits import EntriesEdit, Merged, Mode, Successors
@@ -25,6 +24,7 @@ from tasuki.entries.rows import Rows, rows_in
 from tasuki.forwarding.feeds import FeedRecord
 from tasuki.p4.rekeying import KeyChange, are_numbered_alike
 from tasuki.rollout import Build, Release, State
+from tasuki.values.digests import digest
 from tasuki.writes import log
 from tasuki.writes.replaying import replay
 

@@ -21,9 +21,9 @@ from multiprocessing.context import ForkServerContext, SpawnContext
 from multiprocessing.process import BaseProcess
 from typing import Any, NamedTuple, TypeVar, cast
 
-from tasuki.child_processes import progress_of
 from tasuki.control.pool.mailbox import KEPT_BYTES, Mailbox, Pickled
 from tasuki.errors import InputError, TasukiError, UnavailableError
+from tasuki.system.child_processes import progress_of
 
 LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30

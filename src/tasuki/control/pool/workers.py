@@ -25,15 +25,15 @@ from typing import Any, Literal, TypeVar
 import structlog
 from cachetools import FIFOCache
 
-from tasuki import priorities
 from tasuki.control.pool.mirrors import Changes, Mirror, MirrorUpdate, Sent
 from tasuki.control.pool.worker import OnInterim, Worker, WorkerLostError, WorkerNotStartedError
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
-from tasuki.memo import Memos
 from tasuki.place import Network, NoRoom, RoomMade
 from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, RouteJob, Situation, SituationJob
 from tasuki.rollout.view.route_jobs import Routings
+from tasuki.system import priorities
+from tasuki.values.memo import Memos
 
 LONGEST_ROUTING_S = 5.0
 """For one portion of jobs. A router that keeps finishing portions is waited for, however many there are."""

@@ -8,7 +8,6 @@ from functools import partial
 
 from msgspec import structs
 
-from tasuki.batching import in_batches
 from tasuki.control.domain import Fleet
 from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants.gates import NamedLocks
@@ -20,6 +19,7 @@ from tasuki.rollout.counts.counters import CopyId, counting_copies, take_checkpo
 from tasuki.rollout.model.count_records import Arrays
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.registers import stored_cells
+from tasuki.values.batching import in_batches
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
 
 _REGISTERS_AT_ONCE = 8

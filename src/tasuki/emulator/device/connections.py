@@ -10,8 +10,8 @@ from grpclib.encoding.proto import ProtoCodec
 from grpclib.protocol import H2Protocol
 from grpclib.server import Server, Stream
 
-from tasuki import tcp
-from tasuki.grpc_connection import SharedConnection
+from tasuki.net import tcp
+from tasuki.net.grpc_connection import SharedConnection
 from tasuki.wire.directory import Directory
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.peers import Origin, is_own_user

@@ -27,7 +27,7 @@ from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.node import UNKNOWN_FATE, LastCounts
 from tasuki.forwarding.packets import PacketEvent
-from tasuki.shared_files import SharedFile, has_room_for_sparse_files
+from tasuki.system.shared_files import SharedFile, has_room_for_sparse_files
 from tasuki.wire.directory import Address
 from tasuki.wire.socket_keeper import share_file, take_file
 

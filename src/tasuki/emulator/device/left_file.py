@@ -6,7 +6,7 @@ from pathlib import Path
 import structlog
 import zstandard
 
-from tasuki.private_files import replace_file
+from tasuki.system.private_files import replace_file
 
 log = structlog.get_logger()
 

@@ -7,13 +7,14 @@ import functools
 from array import array
 from dataclasses import replace
 
-from tasuki import p4, priorities
+from tasuki import p4
 from tasuki.emulator import engine
 from tasuki.emulator.engine.codegen.program import CompiledProgram
 from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.emulator.loader import KEPT_PROGRAMS, WithWords
 from tasuki.entries import banks
 from tasuki.fabric import Needs, needs_of
+from tasuki.system import priorities
 
 _program = functools.lru_cache(KEPT_PROGRAMS)(p4.load_segment)
 

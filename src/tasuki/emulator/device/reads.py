@@ -18,7 +18,7 @@ from tasuki.entries.banks import load_bank
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.pages import CellSpan
 from tasuki.forwarding.sampling import SegmentRun
-from tasuki.program_clock import PROGRAM_CLOCK
+from tasuki.system.program_clock import PROGRAM_CLOCK
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import Counters, Extern, LinkPacket, Query
 from tasuki.wire.p4runtime.schema import NodeSchema

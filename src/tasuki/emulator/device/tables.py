@@ -11,13 +11,13 @@ from dataclasses import dataclass, field, replace
 from mmap import mmap
 from typing import cast
 
-from tasuki.digests import digest
 from tasuki.emulator import engine
 from tasuki.emulator.device import loading
 from tasuki.emulator.loader import Loader
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Needs, StageUse, SwitchModel, layout_faults, overuse, stage_use
 from tasuki.forwarding import Binding, Pipeline
+from tasuki.values.digests import digest
 from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, NodeChange
 
 

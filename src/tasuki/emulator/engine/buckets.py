@@ -14,7 +14,7 @@ from tasuki.emulator.engine.cells import INDEX_BYTES, Cells
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
 from tasuki.forwarding.pages import CellSpan, DeclaredShape, Page
 from tasuki.p4.metering.buckets import OWNER_BITS, TIME_BITS, TIME_POSITION
-from tasuki.program_clock import PROGRAM_CLOCK
+from tasuki.system.program_clock import PROGRAM_CLOCK
 
 _BOOT_BYTES = 8
 _SAME_BOOT_US = 10_000

@@ -6,8 +6,8 @@ import struct
 from array import array
 from collections.abc import Callable, Iterable
 
-from tasuki.addresses import host_and_port
 from tasuki.emulator.engine import _native
+from tasuki.net.addresses import host_and_port
 
 BUFFER_BYTES = 64 << 20
 # Linux's, which the socket module lacks. The ninth word of SO_MEMINFO counts drops.

@@ -8,7 +8,7 @@ from tasuki.emulator.engine.segment import Runner
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.packets import NO_TAG, GroupExit, IngressRule, Records, Rule
-from tasuki.program_clock import PROGRAM_CLOCK
+from tasuki.system.program_clock import PROGRAM_CLOCK
 
 _VNI_KEY = 1 << 24
 _NO_OUTLET = -1

@@ -37,7 +37,7 @@ from tasuki.p4 import (
 )
 from tasuki.p4.metering.rates import cells_by_row
 from tasuki.p4runtime.hits import Hits
-from tasuki.program_clock import PROGRAM_CLOCK
+from tasuki.system.program_clock import PROGRAM_CLOCK
 
 
 class Result(NamedTuple):

@@ -6,9 +6,9 @@ from collections.abc import Callable
 from io import FileIO
 from typing import TypeVar, TypeVarTuple, cast
 
-from tasuki.digests import digest
 from tasuki.emulator.loader import parcels
 from tasuki.errors import UnavailableError
+from tasuki.values.digests import digest
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")

@@ -17,9 +17,9 @@ from io import FileIO
 
 from cachetools import TTLCache
 
-from tasuki import priorities
 from tasuki.emulator.loader import parcels
 from tasuki.emulator.loader.workers import LoaderVerdict, LoaderWorker
+from tasuki.system import priorities
 
 _NODE_BYTES, _WORKER_BYTES = 15 << 20, 16 << 20
 _FEWEST_WORKERS = 64

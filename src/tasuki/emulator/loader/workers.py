@@ -9,9 +9,9 @@ from collections import deque
 from io import FileIO
 from typing import NoReturn
 
-from tasuki import priorities
 from tasuki.emulator.loader import parcels
 from tasuki.errors import TasukiError
+from tasuki.system import priorities
 
 KEPT_PROGRAMS = 8
 """A worker keeps this many programs parsed, for the later steps of their switches' changes."""

@@ -7,7 +7,7 @@ import socket
 import struct
 from collections.abc import Callable, Iterable
 
-from tasuki import tcp
+from tasuki.net import tcp
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keyring import PROOF_BYTES
 from tasuki.wire.listener import BACKLOG, tcp_listener

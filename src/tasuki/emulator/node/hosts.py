@@ -32,7 +32,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.node import SHED_EXCESS, UNKNOWN_FATE, UNREAD_TRAINS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
-from tasuki.priorities import available_cores
+from tasuki.system.priorities import available_cores
 from tasuki.wire.directory import DefaultSenders, Directory
 from tasuki.wire.keyring import edition_of
 from tasuki.wire.overload import (

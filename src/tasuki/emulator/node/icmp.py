@@ -2,8 +2,8 @@
 
 import struct
 
-from tasuki.checksums import with_checksum
 from tasuki.forwarding.flows import IPV4, IPV6, network_layer
+from tasuki.net.checksums import with_checksum
 
 _ICMP, _ICMP6 = 1, 58
 _HOP_LIMIT = 64

@@ -13,7 +13,6 @@ from functools import partial
 
 import structlog
 
-from tasuki import tcp
 from tasuki.emulator.datapath import Datapath, Upcall, frames
 from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.challenges import LOOK_EVERY_S, Challenges
@@ -26,6 +25,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import Message, NodeMachine
 from tasuki.forwarding.messages import Goodbye
+from tasuki.net import tcp
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener
 from tasuki.wire.peers import Origin

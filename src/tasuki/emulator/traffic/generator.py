@@ -11,13 +11,13 @@ from multiprocessing.connection import Connection
 from operator import methodcaller
 from typing import Any, Self
 
-from tasuki.addresses import host_and_port
 from tasuki.emulator.traffic.flows import make_flows
 from tasuki.emulator.traffic.tally import TrafficReport
 from tasuki.emulator.traffic.tenants import TrafficTenant, TrafficVersion, Vectors
 from tasuki.emulator.traffic.worker import TrafficWorker, WorkerShare, work
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Port
+from tasuki.net.addresses import host_and_port
 
 # On a full machine a process gets about a third of a core.
 _PPS_PER_PROCESS = 200_000

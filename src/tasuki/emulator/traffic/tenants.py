@@ -12,7 +12,7 @@ from tasuki.emulator.engine import Bank, Segment
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, Port, Service, dump_service, load_service, parse_document
 from tasuki.inputs import inline_deployment, name_of
-from tasuki.json_text import as_utf8
+from tasuki.values.json_text import as_utf8
 
 MARK_BYTES = 16
 """A sample's last bytes are payload that its program neither reads nor sums, so the sender may use them."""

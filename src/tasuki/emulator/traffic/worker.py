@@ -8,13 +8,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 
-from tasuki import priorities
 from tasuki.emulator.engine import listening_socket, overflow_count, receive_datagrams
 from tasuki.emulator.traffic.checker import Checker
 from tasuki.emulator.traffic.flows import Flow
 from tasuki.emulator.traffic.sender import Sender
 from tasuki.emulator.traffic.tally import TrafficReport, TrafficTally
 from tasuki.emulator.traffic.tenants import TrafficTenant, Vectors
+from tasuki.system import priorities
 
 TICK_S = 0.01
 # Checking goes first, since what overflows a socket cannot be counted. A late tick only sends more.

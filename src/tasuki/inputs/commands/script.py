@@ -13,8 +13,8 @@ from tasuki.errors import InputError
 from tasuki.inputs.commands.copies import ReplicationCommands
 from tasuki.inputs.commands.externs import ExternCommands
 from tasuki.inputs.commands.tables import TableCommands
-from tasuki.json_text import as_utf8
 from tasuki.p4.faults import ErrorContext, unknown
+from tasuki.values.json_text import as_utf8
 
 _COMMENT = re.compile(r"(^|\s)(#|//).*")
 _COMMAND = re.compile(r"(table|act_prof|mc|mirroring|register|meter|pvs|set)_\w+")

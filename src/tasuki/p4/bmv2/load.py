@@ -5,7 +5,6 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.errors import InputError, UnsupportedError
-from tasuki.memo import recall
 from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.assertions import rewrite_assertions
 from tasuki.p4.bmv2 import schema
@@ -42,6 +41,7 @@ from tasuki.p4.replication.envelopes import envelope_bytes
 from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_replication
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.statements import Calculation, Learn, Literal
+from tasuki.values.memo import recall
 
 MEMORY_FOR_A_BYTE_OF_CODE = 4
 """About what a program takes once it is loaded, for each byte of its JSON."""

@@ -5,8 +5,8 @@ from typing import Literal
 
 import msgspec
 
-from tasuki.digests import digest
-from tasuki.records import Record
+from tasuki.values.digests import digest
+from tasuki.values.records import Record
 
 ERROR = "error"
 SIGNED, UNSIGNED = "int", "bit"

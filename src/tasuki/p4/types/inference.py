@@ -14,7 +14,6 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.unnamed import name_direct_counters
@@ -36,6 +35,7 @@ from tasuki.p4.types.description import (
 )
 from tasuki.p4.types.shape import ConditionalShape, EntryShape, ProgramShape, Statement
 from tasuki.p4.types.uses import TypeGroup, Uses, digits_of, number_in
+from tasuki.values.digests import digest
 
 _MADE_UP_NAME = re.compile(rb'"(?:tbl_|node_)[^"]*"')
 

@@ -21,9 +21,9 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from tasuki.digests import digest
 from tasuki.p4.types.description import ERROR, Enum, Types, UnnamedMembers, ValueType
-from tasuki.records import Record
+from tasuki.values.digests import digest
+from tasuki.values.records import Record
 
 _ASK_FOR_THE_SOURCE = (
     "p4c's JSON does not give the type. To settle it, apply the present program from its .p4 source, and "

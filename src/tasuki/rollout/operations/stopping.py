@@ -17,7 +17,6 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
 from functools import partial
 
-from tasuki.batching import in_batches
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
 from tasuki.rollout.counts import accounts, losses
@@ -34,6 +33,7 @@ from tasuki.rollout.routing import generations
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.view.situation import Situation
+from tasuki.values.batching import in_batches
 
 _CELLS_IN_A_SAVE = 1 << 18
 """Small registers share a save, since each save is followed by a step of the planner."""

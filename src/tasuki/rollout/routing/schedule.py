@@ -25,7 +25,6 @@ from typing import TypeVar
 
 import msgspec
 
-from tasuki.digests import digest
 from tasuki.fabric import Fabric
 from tasuki.place import TOLERANCE_MBPS, Chain, Outage, Routing
 from tasuki.rollout.model.deployment_records import ExplicitRoutes, Release, Step
@@ -34,6 +33,7 @@ from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
+from tasuki.values.digests import digest
 
 Record = TypeVar("Record")
 

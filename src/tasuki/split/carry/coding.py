@@ -1,7 +1,7 @@
 """Finds the fewest bits in which a value can cross a cut."""
 
-from tasuki.records import Record
 from tasuki.split.dataflow import Facts, Term, TermUse, UseTracker, all_bits
+from tasuki.values.records import Record
 
 
 class Coding(Record, frozen=True):

@@ -13,9 +13,9 @@ from collections.abc import Iterable, Sequence
 from operator import attrgetter
 from typing import Literal
 
-from tasuki.records import Record
 from tasuki.split.carry._circuit import Circuit
 from tasuki.split.dataflow import Facts, Term
+from tasuki.values.records import Record
 
 _Kind = Literal["all", "any", "not", "test"]
 _KINDS: tuple[_Kind, ...] = ("all", "any", "not", "test")

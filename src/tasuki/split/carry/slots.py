@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from tasuki import p4
-from tasuki.records import Record
 from tasuki.split.carry.coding import Coding
 from tasuki.split.dataflow import Dataflow, Term, TermUse, UseTracker
 from tasuki.split.parsing import SWITCH_HEADERS, Choice
+from tasuki.values.records import Record
 
 _LEAST_GAIN = 4
 

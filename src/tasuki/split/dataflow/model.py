@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tasuki import p4
-from tasuki.records import Record
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms
 from tasuki.split.parsing import ParserFacts, WireFormat
+from tasuki.values.records import Record
 
 _ARRAY_USES = frozenset({p4.ReadRegister, p4.WriteRegister, p4.Count, p4.Meter})
 _EFFECTS = _ARRAY_USES | {p4.Learn, p4.Truncate}

@@ -5,10 +5,10 @@ from collections.abc import Mapping
 from msgspec import structs
 
 from tasuki import p4
-from tasuki.records import Record
 from tasuki.split.dataflow.actions import EXITED, ActionRun, Fields, Results, SummedEffects
 from tasuki.split.dataflow.model import TableStep, Unit
 from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits
+from tasuki.values.records import Record
 
 _Outcome = tuple[frozenset[tuple[p4.Field, Term]], str | None]
 

@@ -6,8 +6,8 @@ from itertools import count
 from msgspec.structs import replace
 
 from tasuki import p4
-from tasuki.records import Record
 from tasuki.split.parsing import PREFIX
+from tasuki.values.records import Record
 
 Body = tuple[p4.Statement, ...]
 

@@ -7,7 +7,7 @@ values that are live across it. Units and values are referred to by their index.
 from dataclasses import dataclass
 
 from tasuki.fabric import ArrayNeed
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 EVERY_CLASS = -1
 

@@ -13,9 +13,9 @@ from grpclib.client import UnaryUnaryMethod
 from grpclib.exceptions import GRPCError
 from grpclib.protocol import H2Protocol
 
-from tasuki.addresses import host_and_port
 from tasuki.errors import UnavailableError
-from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
+from tasuki.net.addresses import host_and_port
+from tasuki.net.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.store.backends.interface import TlsFiles
 
 messages: Any = rpc_pb2

@@ -9,9 +9,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from tasuki.errors import DamagedError, UnavailableError
-from tasuki.private_files import create_for_folders_owner
 from tasuki.store.backends.interface import KeyRange, StoreWrite, Usage
 from tasuki.store.backends.sqlite_mark import SqliteMark
+from tasuki.system.private_files import create_for_folders_owner
 
 T = TypeVar("T")
 

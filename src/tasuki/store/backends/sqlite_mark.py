@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tasuki.errors import DamagedError
-from tasuki.private_files import create_for_folders_owner
+from tasuki.system.private_files import create_for_folders_owner
 
 _CONTENT = struct.Struct("<QQ")  # the count, and when the database's own file was last written
 

@@ -10,10 +10,10 @@ import traceback
 import uvloop
 
 from tasuki.errors import TasukiError
-from tasuki.logs import configure_logging
 from tasuki.store.backends.interface import Store
 from tasuki.store.backends.urls import open_store
 from tasuki.store.proxy.messages import BEAT_EVERY_S, Pipe, ProxyAnswer, ProxyBeat, ProxyCall, ScanPart
+from tasuki.system.logs import configure_logging
 
 _PART_BYTES = 256 << 10
 

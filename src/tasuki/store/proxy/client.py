@@ -12,10 +12,10 @@ from typing import Any, cast
 
 import structlog
 
-from tasuki.child_processes import progress_of
 from tasuki.errors import UnavailableError
 from tasuki.store.backends.interface import MAX_WRITE_BYTES, KeyRange, StoreWrite, Usage
 from tasuki.store.proxy.messages import BEAT_EVERY_S, Pipe, ProxyAnswer, ProxyBeat, ProxyCall, ScanPart
+from tasuki.system.child_processes import progress_of
 
 STANDS_STILL_AFTER_LOOKS = 8
 """A replacement must be up well within `Timing.silence_s`, or the leader loses its term."""

@@ -16,7 +16,7 @@ from grpclib.exceptions import GRPCError
 from grpclib.server import Server, Stream
 from h2.settings import SettingCodes
 
-from tasuki.grpc_connection import SharedConnection
+from tasuki.net.grpc_connection import SharedConnection
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.p4runtime import service
 from tasuki.wire.p4runtime.service import Method

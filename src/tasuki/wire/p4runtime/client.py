@@ -14,7 +14,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError, StreamTerminatedError
 
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.grpc_channel import CONNECTION_FAILURES, NodeChannel
+from tasuki.net.grpc_channel import CONNECTION_FAILURES, NodeChannel
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Inventory, InventoryQuery, NodeChange, Query

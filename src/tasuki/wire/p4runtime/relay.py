@@ -25,7 +25,7 @@ from grpclib.client import Stream
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
+from tasuki.net.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.p4runtime.arbitration import PRIMARY_IS_AWAITED, election_id_of
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, parcels, service, subscriptions

@@ -9,7 +9,6 @@ from functools import partial
 from fastapi import APIRouter
 
 from tasuki import api
-from tasuki.addresses import host_and_port
 from tasuki.api.hardware import ROTATION_PATIENCE_S
 from tasuki.control import views
 from tasuki.control.health import presence_of
@@ -17,6 +16,7 @@ from tasuki.control.http import operator_tokens
 from tasuki.control.http.access import Context, OperatorRoute, RequestContext
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Fabric
+from tasuki.net.addresses import host_and_port
 from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware import departures, machines, moves, outages
 from tasuki.rollout.model.records import NodeMove

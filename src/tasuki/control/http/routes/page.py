@@ -6,8 +6,8 @@ from fastapi import APIRouter, HTTPException, Request, Response
 
 from tasuki import api, web
 from tasuki.control.http import access
-from tasuki.digests import digest
 from tasuki.errors import UnavailableError
+from tasuki.values.digests import digest
 
 router = APIRouter(include_in_schema=False)
 guarded_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=access.GuardedRoute)

@@ -16,7 +16,6 @@ from tasuki import api
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, SubmissionRoute
 from tasuki.control.http.routes.submissions import Name, submit_version
 from tasuki.control.leading.parcels import Parcel
-from tasuki.digests import digest
 from tasuki.entries import Code, Update, Verb
 from tasuki.entries.comparing import Differences
 from tasuki.entries.edits import Returned, SetAside
@@ -27,6 +26,7 @@ from tasuki.rollout import Deployment, Situation, State, intent
 from tasuki.rollout.intent import repeats, trash
 from tasuki.rollout.model.deployment_records import Remains
 from tasuki.rollout.model.state import version_key
+from tasuki.values.digests import digest
 from tasuki.writes import Write
 
 

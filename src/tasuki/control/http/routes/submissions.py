@@ -13,7 +13,7 @@ from typing import Annotated, Any, TypeVar
 
 from fastapi import APIRouter, Header, Path, Query, Request, Response
 
-from tasuki import api, frames
+from tasuki import api
 from tasuki.control import inspection, views
 from tasuki.control.compiling.request import check_deliveries, read_several
 from tasuki.control.http.access import (
@@ -27,12 +27,13 @@ from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.inspection import watching
 from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.submitting import Submitted, dry_run, submit
-from tasuki.digests import digest, digest_of_file
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
+from tasuki.net import frames
 from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
 from tasuki.rollout.model.deployment_records import EntriesChange, Receipt
 from tasuki.rollout.model.guards import GuardRecord
+from tasuki.values.digests import digest, digest_of_file
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
 plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=SubmissionRoute)

@@ -9,10 +9,10 @@ from fastapi import APIRouter, Path, Request
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, derived_tokens
-from tasuki.digests import digest
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant
 from tasuki.rollout.intent import repeats, tenancy
+from tasuki.values.digests import digest
 
 router = APIRouter(prefix="/v1/tenants", tags=["tenants"], route_class=OperatorRoute)
 

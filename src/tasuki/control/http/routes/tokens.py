@@ -8,13 +8,13 @@ from fastapi import APIRouter, Path, Query, Request
 from tasuki import api
 from tasuki.control.http import named_tokens, operator_tokens
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, derived_tokens
-from tasuki.digests import digest
 from tasuki.errors import ConflictError, ForbiddenError, NotFoundError
 from tasuki.rollout import Situation, State
 from tasuki.rollout.intent import repeats, tokens
 from tasuki.rollout.intent.tenancy import OPERATOR
 from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.model.retention import owner_of_author
+from tasuki.values.digests import digest
 
 router = APIRouter(prefix="/v1/tokens", tags=["tenants"], route_class=GuardedRoute)
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from tasuki.emulator.engine.memory import WORD_BITS
 from tasuki.p4 import COMPARISONS, CONNECTIVES, Operator, apply_operator
 from tasuki.p4.limits import MAX_VALUE_BITS
-from tasuki.records import Record
+from tasuki.values.records import Record
 
 TESTS = COMPARISONS | CONNECTIVES
 

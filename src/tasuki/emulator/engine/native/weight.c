@@ -4,7 +4,7 @@
  * shortage then falls on the few heaviest nodes, whose queues overflow. With these weights all nodes fall a little behind.
  * Python's thread gets the same weight, since packets wait while it holds the lock.
  *
- * Like the priorities of tasuki.priorities, this needs the right to lower a niceness, and does nothing without it.
+ * Like the priorities of tasuki.system.priorities, this needs the right to lower a niceness, and does nothing without it.
  * See journal/decisions/weighing-nodes.md.
  */
 #include "records.h"

@@ -31,8 +31,8 @@ import zstandard
 from tasuki.emulator.engine import give_ring_a_witness, read_ring, record_checksum, take_from_ring
 from tasuki.emulator.node.register_log import old_cells
 from tasuki.forwarding.machine.registers.log import Checkpoint, Record
-from tasuki.private_files import create_private, sync_folder
-from tasuki.shared_files import SharedFile
+from tasuki.system.private_files import create_private, sync_folder
+from tasuki.system.shared_files import SharedFile
 from tasuki.wire.process_probe import CELLS_FILE, RING_FILE
 
 NAME_BYTES = 16

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tasuki import side_by_side as module
-from tasuki.side_by_side import side_by_side
+from tasuki.system import side_by_side as module
+from tasuki.system.side_by_side import side_by_side
 
 
 def test_results_come_in_order_from_several_processes_of_which_none_is_left():

@@ -17,8 +17,8 @@ from grpclib.utils import Wrapper
 from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
-from tasuki import tcp
-from tasuki.grpc_connection import SharedConnection
+from tasuki.net import tcp
+from tasuki.net.grpc_connection import SharedConnection
 
 # uvloop raises RuntimeError on a write to a connection that has just closed.
 CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)

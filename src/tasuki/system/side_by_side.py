@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, NoReturn, Protocol, TypeVar
 
-from tasuki.priorities import available_cores
+from tasuki.system.priorities import available_cores
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

@@ -3,7 +3,7 @@
 import pytest
 
 from tasuki.errors import InputError
-from tasuki.json_text import reject_repeated_keys
+from tasuki.values.json_text import reject_repeated_keys
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-from tasuki.batching import in_batches
+from tasuki.values.batching import in_batches
 
 
 def test_small_items_share_a_batch_and_a_large_one_is_alone():

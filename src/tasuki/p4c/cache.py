@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from tasuki.digests import digest
-from tasuki.private_files import create_private
+from tasuki.system.private_files import create_private
+from tasuki.values.digests import digest
 
 _MOST_RUNS = 64
 

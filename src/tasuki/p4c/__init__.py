@@ -15,11 +15,11 @@ from typing import Any
 import msgspec
 
 from tasuki.errors import InputError
-from tasuki.json_text import compact
 from tasuki.p4.bmv2.annotations import annotated, with_register_signs
 from tasuki.p4.bmv2.architectures import refuse_other_source
 from tasuki.p4.types.source import LAST_TYPED_PASS, with_declared_types
-from tasuki.p4c_cache import run_or_restore
+from tasuki.p4c.cache import run_or_restore
+from tasuki.values.json_text import compact
 
 P4C = "p4c-bm2-ss"
 _DEFINE = re.compile(r"[A-Za-z_]\w*(\([\w,. ]*\))?(=[^\n\0]*)?", re.ASCII)

@@ -3,8 +3,8 @@
 import ipaddress
 import struct
 
-from tasuki.checksums import with_checksum
 from tasuki.errors import InputError
+from tasuki.net.checksums import with_checksum
 
 LONGEST_BYTES = 0xFFFF
 

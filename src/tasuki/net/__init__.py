@@ -1,0 +1,1 @@
+"""Addresses, connections and frames, for every package that meets a network."""
