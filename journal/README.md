@@ -249,6 +249,10 @@ One that is *superseded in part* says at its top by what.
 - [Drive a stock switch as a cache of the packet loop](decisions/driving-stock-switches.md)
 - [Keep a night's events through a maintenance, and fold repeats when they are read](decisions/a-nights-events.md)
 
+### The code
+
+- [The field's words, and a folder for each subject](decisions/the-fields-words.md)
+
 ## Runs
 
 - [A family nobody had seen](runs/a-family-nobody-had-seen.md)

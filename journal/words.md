@@ -1,6 +1,6 @@
 # Words of the code and the journal
 
-The [glossary](../docs/reference/glossary.md) has the words that a user meets.
+The [glossary](../docs/reference/glossary.md) has the words that a user meets. Older entries have [words that the code has dropped](decisions/the-fields-words.md).
 
 ## The fabric
 
@@ -23,6 +23,8 @@ The [glossary](../docs/reference/glossary.md) has the words that a user meets.
 | pool | The switches that no route crosses, which can be reprogrammed at once. |
 | bypass | A next hop that a switch takes by itself when its usual neighbour dies. |
 | gate, of placements | The check that every placement must pass before it is stored. |
+| preemption | A placement that takes room from other deployments, which then move. |
+| forecast | What `tasuki plan` or a dry run answers: which switches a change would touch, and how long it would take. |
 | schedule | The routes by which the last rehearsal got every unfinished rollout through. It is stored, and the planner falls back on it. |
 | candidate | A release that has passed the gate, and holds its room while a worker rehearses its rollout. |
 
@@ -32,6 +34,9 @@ The [glossary](../docs/reference/glossary.md) has the words that a user meets.
 |---|---|
 | at rest | No rollout that can finish is under way, and no detour that can end. A lack of room is final only then. |
 | release | A version with one split and one placement. Moving a copy makes a new release of the same version. |
+| inheritance | The registers, counters and entries that a new version takes over from the version that serves. |
+| trial | Loading a new version, or running packets through it, before it meets traffic. |
+| draft, of the state | A copy that a decision edits, and that is then stored or thrown away. |
 | invitation | A silent endpoint's share of new routes, which its switches hand it when it answers. |
 | turn | The rank of some resumed packets at their port. Older packets have a lower one. |
 | barrier | A message that follows a group's packets to their ports, and is answered from there. |

@@ -82,7 +82,7 @@ The search's clock is charged the time of the head start. So a search has as lon
 
 | tried | result |
 |---|---|
-| Sets of bits for the walk's long lists of readers, and undoing by a copy. [The patch](a-head-start-for-an-edit.patch). | 3,074 ns a move for 3,012, 1,137 for 1,116, and 6,418 for 6,872, on recorded calls in turn. A rejected move read 960 places, so I took that for the cost. Those reads are nearly free, and the time is in branches. |
+| Sets of bits for the walk's long lists of readers, and undoing by a copy. [The patch](a-head-start-for-an-edit.patch) to `28897c24`. | 3,074 ns a move for 3,012, 1,137 for 1,116, and 6,418 for 6,872, on recorded calls in turn. A rejected move read 960 places, so I took that for the cost. Those reads are nearly free, and the time is in branches. |
 | Runs of half the length after an edit. | The slowest drafts came a fifth sooner. Bytes over all edits: 184 for 184 on `kestrel`, 250 for 247 on tangled programs, 391 for 370 on chains, and one long chain's edit was refused. |
 | Stopping at the first split with the usual bytes, however many segments it changes. | The 90th percentile fell by a tenth, for 196 changed segments against 190, and 321 segments against 316. |
 | Stopping after two runs that gain nothing. | Read from the logs: one tangled edit gained 3 bytes in its sixth run, after four such. |

@@ -60,7 +60,7 @@ up to 36 MB for each link and not 8, since those packets have left the outbox fr
 
 ## Longer trains to hosts: not kept
 
-A rack sends a host's packets on eight sockets, and ends a train at each change of size. [A patch](shared-rings-trains.patch) lets a packet join any train of its size that no later packet of its flow has passed,
+A rack sends a host's packets on eight sockets, and ends a train at each change of size. [A patch](shared-rings-trains.patch) to `84261ca9` lets a packet join any train of its size that no later packet of its flow has passed,
 and hands the kernel each train in one piece. With three tenants at 150,000 packets a second, the racks' sending in the kernel fell from 330 to 250 ns a packet, and their copying rose by 40.
 That is under 1% of a packet's cost, for thirty more lines.
 

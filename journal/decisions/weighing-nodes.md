@@ -13,7 +13,7 @@ the whole shortage falls on the heaviest chain of switches. Spread over all tena
 | | lost | delay at p99 | slowest edit |
 |---|---|---|---|
 | equal weights | 8.05 million | 7.1 s | 3.5 s |
-| four steps of niceness for a node that is behind ([patch](weighing-nodes.patch)) | 2.15 million | 3.5 s | 13.2 s |
+| four steps of niceness for a node that is behind ([patch](weighing-nodes.patch) to `afdedec8`) | 2.15 million | 3.5 s | 13.2 s |
 | **up to eight steps, in proportion to the time that it takes**, chosen | 0.08 million | 1.8 s | 2.7 s |
 
 The last run also had ports take trains after 0.11 s instead of 0.21, and it weighed only the datapath's thread. The whole process now counts, since segments run on Python's thread while a hold is released.
