@@ -65,5 +65,5 @@ The rest is in pieces of under 3.5% each.
 - **Whole configs and frequent reports are not the leader's problem.** Together they are about a tenth of the thread. So configs as differences and rarer reports were not built.
   They would save the nodes' time: switches and racks had 135 of the drain's 218 core-s.
 - **A queue by class, tenant and age was not built.** A busy editor's own edits wait for each other's flips, which no order mends. Its effect on quiet tenants was not measured apart.
-- **`throng` may need only a larger `Policy.arrivals_when_crowded`.** A limit that grows with the switches, to about 30 on `crowd`, changed nothing in the model of `crowd` (24.6 s against 24.1).
-  It was never run on `throng`, so it was left out.
+- **I guessed that `throng` needs only a larger `Policy.arrivals_when_crowded`.** A limit that grows with the switches, to about 30 on `crowd`, changed nothing in the model of `crowd` (24.6 s against 24.1).
+  On `throng` itself, neither it nor the limit of eight had all 600 live after 280 s, in one run each, and the host stole four cores from its run. So it is only [a patch](../decisions/more-arrivals-at-a-time.patch), against `b860b839`.
