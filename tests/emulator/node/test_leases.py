@@ -10,6 +10,7 @@ from tasuki.forwarding.leases import LEASE_S, RESTING_AFTER_S, WHOLE_PROBE
 from tasuki.forwarding.messages import LeaseReply
 from tests.emulator.node.rig import Packet, Rig
 from tests.support.graphs import Graph, square, stateful, stateless
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import until
 
 
@@ -169,6 +170,19 @@ async def test_a_rack_that_buffers_packets_serves_on_and_leaves_once_they_have_a
     await rig.flip(only_by("c", 2, deliver_to=rig.deliver_to))
     await leaving
     assert [packet.number for packet in await rig.all_delivered()] == [0, 1]
+
+
+@known_issue("a rack that was told to restart stays only so long")
+async def test_a_rack_leaves_no_buffered_packet_behind_however_late_the_repair_is(start_rig, monkeypatch):
+    monkeypatch.setattr("tasuki.emulator.node.core.LONGEST_STAY_S", 0)
+    rig = await start_rig()
+    await rig.flip(only_by("a", 1, deliver_to=rig.deliver_to))
+    rig.kill("a")
+    await rig.missed("a")
+    await rig.traffic(1)
+    await until(lambda: rig.progress(1)["west"].buffered)
+    await rig.nodes["west"].leave()
+    expect_once_mended(holds=not at_the_rack(rig))
 
 
 @pytest.mark.parametrize("sent_s", [1e12, float("inf"), float("nan"), -float("inf")])
