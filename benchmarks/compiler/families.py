@@ -77,8 +77,9 @@ def cases_of(label: str, folder: Path) -> Iterator[Case]:
         yield Case(label, deployment.name, program, limits, answer_bytes)
 
 
-def measure(case: Case, *, baseline: Solver, seconds: float) -> Measured:
-    program = p4.load_program(case.program.read_bytes() if isinstance(case.program, Path) else case.program)
+def measure(case: Case, *, baseline: Solver, seconds: float, without_clones: bool = False) -> Measured:
+    document = case.program.read_bytes() if isinstance(case.program, Path) else case.program
+    program = p4.load_program(document, without=(p4.INGRESS_SESSIONS, p4.EGRESS_SESSIONS) * without_clones)
     unlimited = replace(case.limits, carried_budget_bytes=_NO_BUDGET_BYTES)
 
     def result_of(solver: Solver) -> Result:
@@ -170,6 +171,7 @@ def main() -> None:
     parser.add_argument("--baseline", choices=get_args(Solver), default="plain")
     parser.add_argument("--seconds", type=float, default=2.0, help="for each program and solver")
     parser.add_argument("--listed", type=int, default=4, help="how many programs of each workload to list")
+    parser.add_argument("--without-clones", action="store_true", help="as where they do not fit the budget")
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
@@ -178,7 +180,15 @@ def main() -> None:
         cases = [case for label, folder in folders for case in cases_of(label, folder)]
         with ProcessPoolExecutor(options.workers) as pool:
             measured = list(
-                pool.map(partial(measure, baseline=options.baseline, seconds=options.seconds), cases)
+                pool.map(
+                    partial(
+                        measure,
+                        baseline=options.baseline,
+                        seconds=options.seconds,
+                        without_clones=options.without_clones,
+                    ),
+                    cases,
+                )
             )
     report(measured, baseline=options.baseline, listed=options.listed)
 

@@ -189,6 +189,8 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
     scripts = [script for script in find_tests(options.testdata) if options.only in script.name]
+    if not scripts:
+        sys.exit(f"No tests in {options.testdata}/p4_16_samples. p4c moved them after its commit 09c15cdeb2.")
     verdicts = Counter()
     with tempfile.TemporaryDirectory() as scratch, ProcessPoolExecutor(options.workers) as pool:
         (folder := options.keep or Path(scratch)).mkdir(exist_ok=True)
