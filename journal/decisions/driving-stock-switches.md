@@ -122,7 +122,7 @@ The 16 real programs were submitted with two sets of entries each, to a lab of 1
 The nine had up to four segments, and none of their 4,055 packets differed from what the unsplit program had made of it.
 
 Later the ten were cut at random into two to six segments, linked, and run on one `simple_switch_grpc`, with both sets of entries and up to 64 packets each.
-All 20 gave the same packets as the unsplit program on `simple_switch`, in any order. Three of the ten run only because their clones have no session, and are left out.
+All 20 gave the same packets as the unsplit program on `simple_switch`, in any order. That held again, with other cuts, just before 0.7.0. Three of the ten run only because their clones have no session, and are left out.
 
 `benchmarks.stock` runs the three examples and a writer on 32 switches, with a drain after every tenth edit. The faults are kills and pauses of switches and agents, and kills of the leader.
 These are all its finished runs, on a machine that others also used. Those above apart, none mixed a packet, lost one uncounted, or left a tenant down.
@@ -137,11 +137,16 @@ These are all its finished runs, on a machine that others also used. Those above
 | 3 | 300 | 64 | 15 | 71 | 15 | 19,236 | 733, of which 565 had no path. One loss of registers was reported. |
 | 6 | 1,000 | 300 | 50 | 533 | 0 | 300,264 | 0. With leases, and the first two mends above. The machine's load was 60 to 78. |
 | 6 | 500 | 90 | 15 | 138 | 15 | 45,227 | 1,699, of which 1,597 had no path. Two losses of registers were reported. The same code. |
+| 4 | 500 | 122 | 15 | 74 | 15 | 61,741 | 840, of which 483 had no path. One loss of registers was reported. With all three mends, as is the next row. |
+| 9 | 1,000 | 300 | 50 | 392 | 0 | 300,404 | **162**, all as `fabric_overload`. Others used those cores too. Not traced. Edits took 0.7 s at the median, and 3.5 s at most. |
+
+Another such run of 50 edits, on four cores that the test suite shared, was ended after seven minutes with an edit still under way. It kept no record of how far it had come.
 
 With faults, a lost packet also makes its flow's count slip, so those runs cannot show that no write was lost in silence. `tests/stock_agent` checks that for one fault at a time.
 
 ## Left to do
 
+- A start commits routes that were made while some agents were still away, although they are back by then. Two packets were dropped as `no_path` that way, behind their register, before the next routes came.
 - A drop in a switch's queue is counted only when its generation closes. Markers could carry each link's counts.
 - Multicast and clones, by BMv2's replication engine. Five of the 16 real programs are refused for multicast alone.
 - Links that pad short frames. The header has no byte left for the padding's length.
