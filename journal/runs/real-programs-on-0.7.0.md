@@ -20,6 +20,7 @@ The figures for other people's programs dated from 0.3.0. They were measured aga
 - **fabric-tna runs only without its clones,** and so makes no INT report. Its ingress clone of a recirculated packet is now refused, and egress clones are left out before ingress clones are, so both go.
 - **DASH takes 7 bytes, and not 3.** Not traced.
 - freeRtr took 87 with no budget, and 77 within the budget's search. It was not given half a minute again.
+- **None of this is new in 0.7.0.** 0.6.0 gave the same five programs the same bytes, with 77 for freeRtr, and found no split of fabric-tna either.
 - On switches of 6 stages, with their clones: switch.p4 61 bytes, ONOS fabric-full 23, fabric-spgw 8 and NetCache 7. They were 47, 18, 8 and 7, but [that 47 was without egress clones](../decisions/copies-and-passes.md#what-it-costs).
 
 ## Checks
