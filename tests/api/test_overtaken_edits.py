@@ -1,0 +1,44 @@
+"""An edit that is overtaken before it serves has changed nothing, even if it removed a table."""
+
+import json
+
+import pytest
+
+from tests.api.test_entries import row
+from tests.support.known_issues import expect_once_mended, known_issue
+
+SPARE = "spare"
+
+
+def with_a_spare_table(app, **keys) -> bytes:
+    document = json.loads(app.body(**keys))
+    pipeline = document["program"]["pipelines"][0]
+    first = next(table for table in pipeline["tables"] if table["name"] == "step0")
+    following = dict.fromkeys(first["next_tables"], "step0")
+    pipeline["tables"].append(
+        first | {"name": SPARE, "id": 99, "next_tables": following, "base_default_next": "step0"}
+    )
+    pipeline["init_table"] = SPARE
+    return json.dumps(document).encode()
+
+
+def spare_rows(client) -> dict[int, int]:
+    found = (each for each in client.entries("app").table_entries if each["table"] == SPARE)
+    return {each["match"]["key"]: each["action_params"]["to"] for each in found if "match" in each}
+
+
+@pytest.mark.parametrize(
+    "keeps_entries",
+    [True, pytest.param(False, marks=known_issue("After a replacement, no row comes from what serves."))],
+)
+def test_a_written_row_outlasts_an_overtaken_edit_that_removed_its_table(app, keeps_entries):
+    client = app.client
+    client.wait_until_live("app", client.apply("app", with_a_spare_table(app)).version)
+    client.pause("app")
+    client.apply("app", with_a_spare_table(app, size=65, keep_entries=keeps_entries))
+    client.write("app", insert=[row(SPARE, 1, 9)])
+    client.apply("app", app.body(keep_entries=True, accept_loss=True))
+    client.stop_cluster()  # No version flips in a stopped cluster.
+    client.resume("app")
+    client.apply("app", with_a_spare_table(app))
+    expect_once_mended(spare_rows(client) == {1: 9})
