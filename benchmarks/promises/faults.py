@@ -388,9 +388,11 @@ class Saboteur:
         if not (found := rides.await_step(stages, step, self.rng, is_wanted)):
             return
         generation, switch = found
-        self.recorder.note("aim", victim=victim, step=step, switch=switch, rider=generation, at=time.time())
         members = rides.members_of(generation) if victim == "member" else ()
         staying = sorted(set(members or generation["backups"] or generation["carrying"]) - {switch, *racks})
+        if victim in ("backup", "member") and not staying:
+            return
+        self.recorder.note("aim", victim=victim, step=step, switch=switch, rider=generation, at=time.time())
         if victim in ("switch", "backup", "member"):
             self._fail("switch", how, [switch if victim == "switch" else self.rng.choice(staying)], hold_s)
         elif victim == "rack":
