@@ -319,6 +319,19 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
             assert counts["no_path"] + counts["switch_failure"] >= sum(age_s > 20 for age_s in ages_s)
 
 
+@known_issue("Packets that move between two buffers are in neither node's report.")
+def test_packets_with_no_path_are_shown_even_while_they_change_buffers():
+    cluster = with_a_pod_given_up()
+    for segment in "yzvwqr":
+        assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None
+        for _ in range(30):
+            cluster.tick(lambda: [cluster.send_packets() for _ in range(4)])
+            counts, packets = packet_counts(cluster.leader.state)["a"], cluster.promises.packets
+            pathless = [each for each in packets if (each.endpoint, each.to_port) == ("pod2-rack0", 2)]
+            due = sum(cluster.now_s - each.sent_s > 4 for each in pathless)
+            expect_once_mended(counts["no_path"] + counts["waiting"] >= due)
+
+
 def test_a_machine_that_was_wrongly_given_up_serves_an_old_version_only_between_its_own_ports():
     cluster = edited_on_a_silent_machine()
     say_that_it_is_off(cluster)
