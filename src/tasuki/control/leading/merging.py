@@ -186,11 +186,14 @@ class Merging:
         )
 
     async def _ranks_passed_over(self) -> bytes | None:
-        """Encode the order of the latest version's rows, if the edit does not start from that version."""
+        """Encode the order of the latest version's rows and its revived ones, if the edit passes over it."""
         if self.dry or self._origin == self.known.version:
             return None
         try:
-            return encode(await in_steps(ranks_in(*await self._latest_with_kept_files())))
+            left = await in_steps(ranks_in(*await self._latest_with_kept_files()))
+            if held := await self._left_by_the_held_version():
+                left.withdrawn = await self._revived(held.revived)
+            return encode(left)
         except NotFoundError:  # A blob is damaged, and this very edit may repair it.
             return None
 

@@ -64,11 +64,16 @@ class Undoing:
 
     def __init__(self, undone: Sequence[SetAside], merged: Merged, ranked_by: Sequence[SetAside]) -> None:
         self._undone, self._ranked_by = undone, ranked_by
+        # Passed-over versions have discarded no write, but what held undos gave them went with them.
+        self._passed_over = [
+            SetAside(each.schema, {}, each.returned, withdrawn=each.withdrawn) for each in reversed(ranked_by)
+        ]
         self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.WorkSlice(ITEMS_IN_A_STEP)
 
     def touches(self, space: Space) -> bool:
-        parts = (part for each in self._undone for part in (each.writes, each.withdrawn, each.ranks))
+        edits = (*self._undone, *self._passed_over)
+        parts = (part for each in edits for part in (each.writes, each.withdrawn, each.ranks))
         return any(space in part for part in parts) or bool(
             self._ranked_by and has_ranks(self._schema, space)
         )
@@ -174,7 +179,7 @@ class Undoing:
         owed, returned = list[tuple[SetAside, Differences]](), set[bytes]()
         withdrawn: dict[bytes, tuple[SetAside, bytes]] = {}
         own = self._merged.set_aside
-        edits = [SetAside(own.schema, {}, withdrawn=own.withdrawn), *self._undone]
+        edits = [SetAside(own.schema, {}, withdrawn=own.withdrawn), *self._undone, *self._passed_over]
         for each in edits:
             returns = yield from self._keys_returned(space, each, file)
             standing = {key for key in returns if withdrawn.pop(key, None) is None}

@@ -61,7 +61,8 @@ def pass_over(state: State, deployment: str, origin: int, last_ranks: str) -> li
     """Record in a draft that the latest version starts from `origin`, and return the versions in between.
 
     Those have discarded no row after all, so an undo must bring none back. **Each keeps the record of
-    its rows' order**, which the versions after it have noted, and `last_ranks` for the last of them.
+    its rows' order, and of the rows that a held undo gave it**. The versions after it have noted those,
+    and `last_ranks` has them for the last.
     """
     since = [each for each in _kept(state, deployment) if each.number >= origin]
     for version, following in pairwise(since):
