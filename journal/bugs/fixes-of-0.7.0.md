@@ -13,6 +13,8 @@ The [changelog](../../CHANGELOG.md) has those that matter most.
 - With switches that take long to reprogram, an edit that fits no longer gets 503 while it waits for room.
 - A rack no longer sends into a path that has broken while it was idle, or whose failure it has yet to hear of. It needs a [lease](../../docs/design/forwarding.md#leases), and otherwise keeps its packets for any later routes. The first packet after 2 s of rest, or after a flip, waits for one round trip.
 - `tasuki store restore --only` no longer lifts a pause that somebody had asked for.
+- An undo of `tasuki store restore --only`, or one behind a pause after `keep_entries: true`, no longer brings back a row that was deleted since.
+- An undo to a held undo has the rows that it had brought back, also after another undo has passed over it.
 - An undo to before `tasuki store restore --only` no longer brings the backup's rows back, if a later restore or edit had replaced them.
 - An edit that had to be split afresh could get the plain split, or be refused as `internal_error`.
 - `late` now counts packets that are passed when a register's owner yields, or after a repair has resumed them.
