@@ -148,7 +148,7 @@ class EntriesEdit:
     has_notes: bool = True
     """Whether all the arguments that were written to those versions have notes, which 0.6.0 did not make."""
     ranked_by: Sequence[SetAside] = ()
-    """For an undo to a version that was passed over, what has its `ranks` and revived rows, earliest first."""
+    """For an undo to a version that was passed over, what has its `ranks` and revived rows, oldest first."""
     revived: Mapping[Space, Differences] = field(default_factory=dict)
     """What only a held undo has given the version that it starts from."""
     spared: Noted = field(default_factory=dict)

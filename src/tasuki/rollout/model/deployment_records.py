@@ -92,7 +92,7 @@ class Version:
     notes_arguments: bool = False
     """Whether every write to it has left its notes: see `entries/written_arguments.py`."""
     ranked_by: tuple[str, ...] = ()
-    """If it was passed over, the blobs with the order of its rows and its revived ones, the earliest first."""
+    """If it was passed over, the blobs with the order of its rows and its revived ones, oldest first."""
     guard: GuardRecord | None = None
     is_cosmetic: bool = False
     """Whether its document differs from the last one's only in what no switch gets, such as a comment."""
