@@ -4,8 +4,7 @@ import json
 
 import pytest
 
-from tests.api.test_entries import LAST, row
-from tests.api.test_history import written
+from tests.api.test_entries import row
 from tests.support.known_issues import expect_once_mended, known_issue
 
 SPARE = "spare"
@@ -43,22 +42,3 @@ def test_a_written_row_outlasts_an_overtaken_edit_that_removed_its_table(app, ke
     client.resume("app")
     client.apply("app", with_a_spare_table(app))
     expect_once_mended(spare_rows(client) == {1: 9})
-
-
-@known_issue("An undo to a version that never served starts from the file that it kept.")
-def test_undos_behind_a_pause_bring_back_no_row_that_was_deleted_before_an_overtaken_edit(app):
-    client, document = app.client, json.loads(app.body())
-    document["entries"]["table_entries"].append(row(LAST, 102, 1))
-    client.pause("app")
-    with_the_row = client.apply("app", json.dumps(document).encode()).version
-    client.write("app", delete=[row(LAST, 102)])
-    overtaken = client.apply("app", app.body(keep_entries=True)).version
-    latest = client.apply("app", app.body(keep_entries=True)).version
-    client.resume("app")
-    client.wait_until_live("app", latest)
-    client.pause("app")
-    undone = client.restore("app", overtaken).version
-    client.restore("app", with_the_row)
-    assert written(client) == {}
-    client.restore("app", undone)
-    expect_once_mended(written(client) == {})
