@@ -2,7 +2,7 @@
 
 A model that wrote none of the system made these runs, on ten cores of a shared machine. Every seed was fresh, and every run is listed. No rule of the check was loosened.
 
-**No run passed whole.** None lost an acknowledgement, mixed or duplicated a packet, passed a limit, or set a register back unreported. The worst findings were about rows: undos brought deleted rows back in three ways, of which two are mended.
+**No run passed whole.** None lost an acknowledgement, mixed or duplicated a packet, passed a limit, or set a register back unreported. The worst findings were about rows: undos brought deleted rows back in three ways, which are mended.
 
 ## The runs
 
@@ -26,7 +26,7 @@ Runs 1 and 2 went side by side, which was a mistake: five cores do not carry a r
 |---|---|---|---|
 | An undo of `restore --only` brought back a row that had been deleted after the restore. | 3 of 10 random trials | To delete a backup's row that the file lacks left no difference from the file, so it was no write. | Mended. 11 more trials held. |
 | Behind a pause, an undo brought back a deleted row after an edit with `keep_entries: true`. | Run 6 | [The edit noted the deletion as returned.](../bugs/controllers/a-held-undo-revived-a-deleted-row.md) | Mended |
-| Behind a pause, three undos bring back a deleted row after two such edits. | 1 of 48 ledgers | Not traced to the end. The first edit never served, so an undo to it starts from the file that it kept, while the second has served and settled the deletion. It also fails without the last mend. | Open, with a test |
+| Behind a pause, three undos brought back a deleted row after two such edits. | 1 of 48 ledgers | [An undo that passed over a held undo forgot what that had brought back.](../bugs/controllers/an-undo-to-a-passed-over-undo-lacked-its-rows.md) | Mended |
 | A table that an overtaken edit removed comes back without its written rows. | Run 2, twice | `carries_writes` stays false after a replacement that never served, although later writes reach the version that serves too. In the second case it was probably worked out just before that replacement flipped, which was not reproduced. | Open, with a test. The loss had been accepted and counted. |
 | An upgrade restarted a rack while its deployments rode out a reprogramming. 31 packets waited 3.5 s in the old routes, and were passed. | Run 1 | It had been seen only in the simulator, and with a change of leader. | Mended. Run 9's three upgrades reordered nothing. |
 | `waiting` showed 11,752 packets where about 6,300 waited. Another reading lacked 63. | Runs 2, 4, 5 and 8 | By reading: it sums reports that nodes make at different moments, so a backlog that moves is in two or in none. | Open, with a test of the second form |
@@ -34,7 +34,7 @@ Runs 1 and 2 went side by side, which was a mistake: five cores do not carry a r
 The trials ran `store restore --only` once or twice among writes, edits, pauses and undos, with a packet every 5 ms. Five kills of the leader were aimed at 25 restores. No pause was lifted, and no packet was lost or met the deployment without its rows.
 
 The ledgers were the check's own `Ledger` and model, with no packets, faults or waits, and with more undos and pauses: 1,924 steps in 150 s. A whole run takes only about 300.
-**That is the cheapest way to find these bugs.** The three deleted rows have one cause: **a deletion is inferred as a difference from a file, and is not recorded**. So it vanishes whenever the file that it is compared with lacks the row, and each mend has covered one such path.
+**That is the cheapest way to find these bugs.** The first two deleted rows have one cause: **a deletion is inferred as a difference from a file, and is not recorded**. So it vanishes whenever the file that it is compared with lacks the row, and each mend has covered one such path.
 
 ## Known issues and limits that were met
 
