@@ -280,6 +280,7 @@ One that is *superseded in part* says at its top by what.
 - [The solvers and the compiler's passes, as earlier releases measured them](runs/solvers-and-passes-of-earlier-releases.md)
 - [Results of 0.1.0 to 0.4.0](runs/results-of-0.1.0-to-0.4.0.md)
 - [Results of 0.5.0](runs/results-of-0.5.0.md)
+- [Results of 0.7.0](runs/results-of-0.7.0.md)
 - [23,800 fresh seeds before 0.5.0, and a planned stop of 400 deployments](runs/fresh-seeds-before-0.5.0.md)
 - [The promise check on 0.3.0 and 0.4.0](runs/promise-checks-of-0.3.0-and-0.4.0.md)
 - [The promise check on 0.5.0](runs/the-promise-check-on-0.5.0.md)
