@@ -27,6 +27,7 @@ Runs 1 and 2 went side by side, which was a mistake: five cores do not carry a r
 | An undo of `restore --only` brought back a row that had been deleted after the restore. | 3 of 10 random trials | To delete a backup's row that the file lacks left no difference from the file, so it was no write. | Mended. 11 more trials held. |
 | Behind a pause, an undo brought back a deleted row after an edit with `keep_entries: true`. | Run 6 | [The edit noted the deletion as returned.](../bugs/controllers/a-held-undo-revived-a-deleted-row.md) | Mended |
 | Behind a pause, three undos brought back a deleted row after two such edits. | 1 of 48 ledgers | [An undo that passed over a held undo forgot what that had brought back.](../bugs/controllers/an-undo-to-a-passed-over-undo-lacked-its-rows.md) | Mended |
+| Behind a pause, undos and an edit with `keep_entries: true` discard a written row that equals an old file's. | 1 of 281 ledgers | As the second, for a row that is no deletion. If a held edit that keeps the entries notes no write at all as returned, the test passes, and 89 ledgers lost no row. No other test was run with that. | Open, with a test. The loss is counted. |
 | A table that an overtaken edit removed comes back without its written rows. | Run 2, twice | `carries_writes` stays false after a replacement that never served, although later writes reach the version that serves too. In the second case it was probably worked out just before that replacement flipped, which was not reproduced. | Open, with a test. The loss had been accepted and counted. |
 | An upgrade restarted a rack while its deployments rode out a reprogramming. 31 packets waited 3.5 s in the old routes, and were passed. | Run 1 | It had been seen only in the simulator, and with a change of leader. | Mended. Run 9's three upgrades reordered nothing. |
 | `waiting` showed 11,752 packets where about 6,300 waited. Another reading lacked 63. | Runs 2, 4, 5 and 8 | By reading: it sums reports that nodes make at different moments, so a backlog that moves is in two or in none. | Open, with a test of the second form |
@@ -75,6 +76,19 @@ With fewer edits, in run 7, both checks held.
 
 - **A barrier on an ended session:** runs 5 and 6 paused switches 21 times, some with no leader. The only flows that waited for a leader were those of the known issue above. The fix's own race was not aimed at.
 - **Candidates that depend on each other:** every request was answered, and every edit that fits was accepted, in all nine runs. The record does not show which edits depended on others.
+
+## After the last fixes
+
+| commit | run | result |
+|---|---|---|
+| 940775a6 | 93 ledgers, and 8 trials of `restore --only` with three kills of the leader | All held. |
+| 940775a6, seed 402988 | The first 27 minutes of a soak: the eleven default phases, at 1,000 packets a second | No wrong packet, row or count of a register. A register's owner was paused, and 11 packets were lost that were sent up to 1.11 s later. Racks' switches woke with no leader, and packets waited up to 13.6 s. 44 packets were passed, and counted as `late`, as two switches were killed. The check had not seen either on their routes, which had changed twice since its last reading. |
+| ce258825 | 281 ledgers | 23 differ from the model. |
+
+Those 23 were replayed on both commits. In 16 the cluster has what the restored version showed, with all later writes, and the model does not. Thirteen of these differ between the commits: **the model had the bug that the last mend removed**, and so had hidden it.
+One is the open bug above. Three differ in the order of equal priorities, and one by a row in `discarded_rows`. In two, a deletion left no trace beside a file that lacked the row, and an undo gave the restored file's row.
+
+No run with `--machines` was made on these commits, since the soak took the cores.
 
 ## `test_silent_machines.py`
 

@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from tests.api.test_entries import row
+from tests.api.test_entries import LAST, row
+from tests.api.test_history import written
 from tests.support.known_issues import expect_once_mended, known_issue
 
 SPARE = "spare"
@@ -42,3 +43,19 @@ def test_a_written_row_outlasts_an_overtaken_edit_that_removed_its_table(app, ke
     client.resume("app")
     client.apply("app", with_a_spare_table(app))
     expect_once_mended(spare_rows(client) == {1: 9})
+
+
+@known_issue("The held edit notes the write as returned, although the file that it keeps has the same row.")
+def test_a_written_row_that_equals_an_old_files_outlasts_held_undos_and_an_edit_that_keeps_it(app):
+    client, document = app.client, json.loads(app.body())
+    document["entries"]["table_entries"].append(row(LAST, 102, 1))
+    with_the_row = client.apply("app", json.dumps(document).encode()).version
+    client.wait_until_live("app", with_the_row)
+    keeping = app.edit(keep_entries=True).version
+    client.pause("app")
+    undone = client.restore("app", keeping).version
+    client.restore("app", with_the_row)
+    client.apply("app", app.body(keep_entries=True))
+    assert written(client) == {102: 1}
+    client.restore("app", undone)
+    expect_once_mended(written(client) == {102: 1})
