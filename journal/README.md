@@ -311,6 +311,7 @@ One that is *superseded in part* says at its top by what.
 - [A short check on starved cores](runs/a-short-check-on-starved-cores.md)
 - [Real programs on 0.7.0](runs/real-programs-on-0.7.0.md)
 - [The promise check on 0.7.0](runs/the-promise-check-on-0.7.0.md)
+- [Outside checks of 0.7.0](runs/outside-checks-of-0.7.0.md)
 
 ## Bugs
 
