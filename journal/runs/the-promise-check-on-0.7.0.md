@@ -27,7 +27,7 @@ Runs 1 and 2 went side by side, which was a mistake: five cores do not carry a r
 | An undo of `restore --only` brought back a row that had been deleted after the restore. | 3 of 10 random trials | To delete a backup's row that the file lacks left no difference from the file, so it was no write. | Mended. 11 more trials held. |
 | Behind a pause, an undo brought back a deleted row after an edit with `keep_entries: true`. | Run 6 | [The edit noted the deletion as returned.](../bugs/controllers/a-held-undo-revived-a-deleted-row.md) | Mended |
 | Behind a pause, three undos brought back a deleted row after two such edits. | 1 of 48 ledgers | [An undo that passed over a held undo forgot what that had brought back.](../bugs/controllers/an-undo-to-a-passed-over-undo-lacked-its-rows.md) | Mended |
-| Behind a pause, undos and an edit with `keep_entries: true` discard a written row that equals an old file's. | 1 of 281 ledgers | As the second, for a row that is no deletion. If a held edit that keeps the entries notes no write at all as returned, the test passes, and 89 ledgers lost no row. No other test was run with that. | Open, with a test. The loss is counted. |
+| Behind a pause, undos and an edit with `keep_entries: true` discard a written row that equals an old file's. | 1 of 281 ledgers | As the second, for a row that is no deletion. If a held edit that keeps the entries notes no write at all as returned, the test passes, and 89 ledgers lost no row. But a row that is deleted after that edit has served then comes back (`test_held_undos.py`). The note should count only once the edit has served, which is not built. | Open, with a test. The loss is counted. |
 | A table that an overtaken edit removed comes back without its written rows. | Run 2, twice | `carries_writes` stays false after a replacement that never served, although later writes reach the version that serves too. In the second case it was probably worked out just before that replacement flipped, which was not reproduced. | Open, with a test. The loss had been accepted and counted. |
 | An upgrade restarted a rack while its deployments rode out a reprogramming. 31 packets waited 3.5 s in the old routes, and were passed. | Run 1 | It had been seen only in the simulator, and with a change of leader. | Mended. Run 9's three upgrades reordered nothing. |
 | `waiting` showed 11,752 packets where about 6,300 waited. Another reading lacked 63. | Runs 2, 4, 5 and 8 | By reading: it sums reports that nodes make at different moments, so a backlog that moves is in two or in none. | Open, with a test of the second form |
