@@ -83,6 +83,7 @@ With fewer edits, in run 7, both checks held.
 |---|---|---|
 | 940775a6 | 93 ledgers, and 8 trials of `restore --only` with three kills of the leader | All held. |
 | 940775a6, seed 402988 | The first 27 minutes of a soak: the eleven default phases, at 1,000 packets a second | No wrong packet, row or count of a register. A register's owner was paused, and 11 packets were lost that were sent up to 1.11 s later. Racks' switches woke with no leader, and packets waited up to 13.6 s. 44 packets were passed, and counted as `late`, as two switches were killed. The check had not seen either on their routes, which had changed twice since its last reading. |
+| the same | The whole soak: 60 minutes, 451 faults and 4.5 million packets | 61 checks held, and 9 broke. No data was lost, and no packet, row or count of a register was wrong. Beyond the row above: eight packets were passed beside a rack's pause, and not counted as `late`. Three edits took up to 93 s beside a change of the fabric. Writes took up to 5.6 s, a successor 0.9 s, copies 40 s and traffic 0.55 s, and one age of counts was too low. The store grew from 12 to 26 MB in the last fifth. None of that is traced. |
 | ce258825 | 281 ledgers | 23 differ from the model. |
 
 Those 23 were replayed on both commits. In 16 the cluster has what the restored version showed, with all later writes, and the model does not. Thirteen of these differ between the commits: **the model had the bug that the last mend removed**, and so had hidden it.
