@@ -14,7 +14,7 @@ from tasuki.errors import IncompatibleError
 
 PROTOCOL = 5
 OLDEST_PROTOCOL = 5
-SCHEMA = 7
+SCHEMA = 8
 
 NO_COMMON_PROTOCOL = "Go by way of a version that speaks both."
 """How a refusal for the protocol ends. Earlier versions say just the same, so it must not change."""

@@ -54,6 +54,8 @@ _STEPS_TO_7: list[Step] = [
     old_splits.note_wrong_splits,
 ]
 
+_STEPS_TO_8: list[Step] = []
+
 FAULT = "conversion_failed"
 """The kind of the event that says that a step has failed."""
 
@@ -92,8 +94,10 @@ async def changes_to_open(
 
 def _steps_from(stored_schema: int, *, lacks_files: bool) -> list[Step]:
     """The names come first, since other steps load documents, and must find what is stored by name."""
+    if stored_schema == 7:
+        return _STEPS_TO_8
     earlier = [*(_STEPS_TO_5 if lacks_files else ()), *_STEPS_TO_6] if stored_schema < 6 else []
-    return [old_types.keep_unnamed_externs, *earlier, *_STEPS_TO_7]
+    return [old_types.keep_unnamed_externs, *earlier, *_STEPS_TO_7, *_STEPS_TO_8]
 
 
 def _hold_back(conversion: Conversion, fault: str, now_s: float) -> None:

@@ -17,6 +17,7 @@ import msgspec
 
 from tasuki.control.persistence.steps_to_6 import STEPS_TO_6, Tables
 from tasuki.control.persistence.steps_to_7 import STEPS_TO_7
+from tasuki.control.persistence.steps_to_8 import STEPS_TO_8
 from tasuki.software import THIS_SOFTWARE
 
 VERSION_KEY = "schema"
@@ -265,6 +266,7 @@ _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
     _STEPS_TO_5,
     STEPS_TO_6,
     STEPS_TO_7,
+    STEPS_TO_8,
 )
 """The steps at index n change tables of version n, in place, into tables of version n + 1."""
 

@@ -1,0 +1,7 @@
+"""The steps that bring a store of schema 7 up to schema 8. `steps_to_6.py` says what a step sees."""
+
+from collections.abc import Callable
+
+from tasuki.control.persistence.steps_to_6 import Tables
+
+STEPS_TO_8: list[Callable[[Tables], None]] = []
