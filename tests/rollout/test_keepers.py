@@ -534,7 +534,7 @@ def test_a_backup_of_a_stopped_cluster_brings_its_cells_back():
 
 
 @pytest.mark.parametrize("is_stopped_again", [False, True])
-def test_the_cells_of_a_stop_come_back_with_a_reported_loss_once_the_cluster_has_run_on(is_stopped_again):
+def test_a_stopped_clusters_backup_takes_back_no_cell_of_an_unchanged_deployment(is_stopped_again):
     cluster = counting_cluster()
     stop(cluster)
     backup = cluster.leader.state
@@ -542,9 +542,10 @@ def test_the_cells_of_a_stop_come_back_with_a_reported_loss_once_the_cluster_has
     expect_counting_to_go_on(cluster)
     if is_stopped_again:
         stop(cluster)
-    for _ in range(2):  # The second restore loses nothing more.
+    for _ in range(2):
         restore(cluster, backup)
-        assert (cluster.leader.state.saved_cells, losses(cluster)) == (backup.saved_cells, 1)
+        expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
 
 
 def test_the_cells_of_a_stop_are_used_and_reported_if_the_store_is_lost():
@@ -555,7 +556,7 @@ def test_the_cells_of_a_stop_are_used_and_reported_if_the_store_is_lost():
     assert (state.saved_cells, state.totals["a"].register_losses) == (backup.saved_cells, 1)
 
 
-@pytest.mark.parametrize("replaced", ["old copy", "old copy that has led", "restored from that"])
+@pytest.mark.parametrize("replaced", ["old copy", "old copy that has led", "restored after a loss"])
 def test_a_store_that_has_not_been_through_a_backup_takes_neither_its_cells_nor_its_counts(replaced):
     def copy_of(state: State, past: dict[str, bytes]) -> Backup:
         return Backup(1, schema.migration({}) | ledger.changes(State(), state) | past, [])
@@ -569,7 +570,7 @@ def test_a_store_that_has_not_been_through_a_backup_takes_neither_its_cells_nor_
     stored = {
         "old copy": monday.values,
         "old copy that has led": monday.values | lineage.new_stretch(first, after_commit=0),
-        "restored from that": recovery.ledger_after_restore(monday, cluster.fabric, final.values),
+        "restored after a loss": recovery.ledger_after_restore(monday, cluster.fabric, {}),
     }[replaced]
     state = ledger.load_state(recovery.ledger_after_restore(final, cluster.fabric, stored))
     assert state.saved_cells == saved.saved_cells != {}
@@ -577,14 +578,20 @@ def test_a_store_that_has_not_been_through_a_backup_takes_neither_its_cells_nor_
     assert state.totals["a"].register_losses  # Nobody knows whether those cells were used again.
 
 
-def test_a_restore_books_the_counts_that_have_left_their_switches_since_the_backup():
-    cluster = counting_cluster()
-    stop(cluster)
-    saved, latest = cluster.leader.state, cluster.leader.state.draft()
-    add_to_totals(latest, "a", counters={"seen": {0: (20, 1280)}}, counter_losses=2)
-    for replaced, booked in ((saved, 0), (latest, 3)):
-        state = restoring.restored(saved, cluster.fabric, after_serial=0, now_s=0, latest=replaced)
-        assert state.totals["a"].counter_losses == booked
+def test_a_restore_of_an_earlier_and_then_a_later_backup_takes_back_no_cell():
+    cluster, first = counting_cluster(), lineage.new_stretch({}, after_commit=0)
+    copies = []
+    for commit in range(3):
+        expect_counting_to_go_on(cluster)
+        stop(cluster)
+        values = schema.migration({}) | ledger.changes(State(), cluster.leader.state) | first
+        copies.append(Backup(1, values, [], last_commit=commit))
+        latest_cells = cluster.leader.state.saved_cells
+        start(cluster)
+    stored = copies.pop().values
+    for copy in copies:
+        state = ledger.load_state(stored := recovery.ledger_after_restore(copy, cluster.fabric, stored))
+        assert (state.saved_cells, state.totals["a"].register_losses) == (latest_cells, 0)
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])

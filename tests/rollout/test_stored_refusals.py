@@ -18,7 +18,7 @@ from tasuki.writes.log import StoredWrites, WriteReceipt
 
 def refuse(state: State, author: str, key: str) -> State:
     record = TurnedDown(author, "request", "not found", "x" * 1000)
-    return repeats.remember_refusal(key, record, SimpleNamespace(state=state))
+    return repeats.remember_refusal(key, record, SimpleNamespace(state=state, now_s=0.0))
 
 
 def test_a_flood_of_refusals_displaces_only_its_authors_oldest_refusals():

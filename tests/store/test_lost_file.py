@@ -1,7 +1,9 @@
-"""A process that has SQLite's file open notices when that is deleted or replaced."""
+"""A process that has SQLite's file open notices when that is deleted, replaced or damaged."""
 
 import os
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -40,33 +42,86 @@ async def test_a_lost_file_is_made_anew_only_by_a_restore_and_is_then_followed(t
         assert await other.get("head") == b"later"
 
 
-@pytest.mark.parametrize("harm", ["none", "flipped", "cut", "deleted"])
-async def test_a_damaged_log_loses_no_commit_in_silence(tmp_path, harm):
+async def crash_after(tmp_path, *values):
+    """Return a copy of the files of a store that is still open, and has had one write for each value."""
     running, crashed = tmp_path / "running", tmp_path / "crashed"
-    running.mkdir()
+    running.mkdir(parents=True)
     async with open_store(f"sqlite:{running / 'store.db'}") as store:
-        await store.swap("head", None, b"1", StoreWrite({"first": b"early"}))
-        await store.swap("head", b"1", b"2", StoreWrite({"second": b"precious"}))
+        head = None
+        for number, value in enumerate(values):
+            head = await store.swap("head", head, b"%d" % number, StoreWrite({f"key{number}": value}))
         shutil.copytree(running, crashed, ignore=shutil.ignore_patterns("*-shm"))
-    url, log = f"sqlite:{crashed / 'store.db'}", crashed / "store.db-wal"
-    content = log.read_bytes()
-    if harm == "flipped":
-        log.write_bytes(content.replace(b"precious", b"Precious"))
-    elif harm == "cut":
-        log.write_bytes(content[:-1])
-    elif harm == "deleted":
-        log.unlink()
+    return crashed
 
-    for _ in range(0 if harm == "none" else 2):
+
+def harm_file(file, harm):
+    content = file.read_bytes()
+    if harm == "flipped":
+        file.write_bytes(content.replace(b"precious", b"Precious"))
+    elif harm == "cut":
+        file.write_bytes(content[: content.index(b"precious")])
+    elif harm == "deleted":
+        file.unlink()
+
+
+def inspect(folder):
+    with closing(sqlite3.connect(folder / "store.db")) as database:
+        assert database.execute("PRAGMA integrity_check").fetchone() == ("ok",)
+
+
+@pytest.mark.parametrize("is_inspected", [False, True])
+@pytest.mark.parametrize("harm", ["flipped", "cut", "deleted"])
+@pytest.mark.parametrize("file", ["store.db-wal", "store.db-mark"])
+@pytest.mark.parametrize("earlier_writes", [1, 12])
+async def test_one_damaged_log_loses_no_commit(tmp_path, earlier_writes, file, harm, is_inspected):
+    values = [*(os.urandom(200_000) for _ in range(earlier_writes)), b"precious", b"last"]
+    crashed = await crash_after(tmp_path, *values)
+    assert (crashed / "store.db-mark").stat().st_size < 3 << 19
+    harm_file(crashed / file, harm)
+    if is_inspected:
+        inspect(crashed)
+    async with open_store(f"sqlite:{crashed / 'store.db'}") as store:
+        assert [await store.get(f"key{number}") for number in range(len(values))] == values
+
+
+@pytest.mark.parametrize("is_inspected", [False, True])
+@pytest.mark.parametrize("harm", ["flipped", "cut", "deleted"])
+async def test_two_damaged_logs_lose_no_commit_in_silence(tmp_path, harm, is_inspected):
+    crashed = await crash_after(tmp_path, b"early", b"precious")
+    harm_file(crashed / "store.db-wal", harm)
+    harm_file(crashed / "store.db-mark", "flipped")
+    if is_inspected:
+        inspect(crashed)
+    url = f"sqlite:{crashed / 'store.db'}"
+    for _ in range(2):
         async with open_store(url) as store:
             with pytest.raises(DamagedError, match="are gone"):
-                await store.get("second")
-    (crashed / "store.db-damaged").unlink(missing_ok=True)
+                await store.get("key1")
+    (crashed / "store.db-damaged").unlink()
     async with open_store(url) as store:
-        assert await store.get("second") == (b"precious" if harm == "none" else None)
+        assert (await store.get("key0"), await store.get("key1")) == (b"early", None)
 
 
-async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit_in_silence(tmp_path, monkeypatch):
+async def test_the_changes_of_one_store_are_not_made_in_another(tmp_path):
+    ours, theirs = await crash_after(tmp_path / "a", b"1", b"2"), await crash_after(tmp_path / "b", b"other")
+    shutil.copy(ours / "store.db-mark", theirs)
+    async with open_store(f"sqlite:{theirs / 'store.db'}") as store:
+        with pytest.raises(DamagedError, match="old copy"):
+            await store.get("key1")
+
+
+async def test_a_damaged_key_does_not_pass_for_one_that_was_never_written(tmp_path):
+    await crash_after(tmp_path, b"early", b"precious")
+    file = tmp_path / "running/store.db"
+    content = file.read_bytes()
+    in_the_index = content.rindex(b"key1")
+    file.write_bytes(content[:in_the_index] + b"key3" + content[in_the_index + 4 :])
+    async with open_store(f"sqlite:{file}") as store:
+        with pytest.raises(DamagedError, match="restore a backup"):
+            await store.get("key1")
+
+
+async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit(tmp_path, monkeypatch):
     """The mark is then as it was when it was last synced, or at best as it was one commit earlier."""
     running, crashed = tmp_path / "running", tmp_path / "crashed"
     mark, synced = running / "store.db-mark", []
@@ -82,5 +137,4 @@ async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit_in_silen
     log = crashed / "store.db-wal"
     log.write_bytes(log.read_bytes().replace(b"precious", b"Precious"))
     async with open_store(f"sqlite:{crashed / 'store.db'}") as store:
-        with pytest.raises(DamagedError, match="are gone"):
-            await store.get("second")
+        assert await store.get("second") == b"precious"

@@ -160,7 +160,9 @@ def restore(
 
     try:
         present = _on_store(state, store.read_ledger)
-        listed = recovery.taken_back(copy, present, ledger_after(present))
+        restored = ledger_after(present)
+        _on_store(state, partial(store.require_room, backup=copy, present=present, restored=restored))
+        listed = recovery.taken_back(copy, present, restored)
         _list("The restore makes these changes:", listed)
         if not recovery.knows_what_followed(copy, present):
             typer.echo(_NO_LATER_STORE)

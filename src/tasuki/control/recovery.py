@@ -136,6 +136,7 @@ def ledger_after_restore(
         latest=latest,
         is_same_store=bool(ours and theirs and ours.identity == theirs.identity),
         is_its_past=bool(ours and theirs and ours.has_had_the_stretch_of(theirs, commit=copy.last_commit)),
+        was_its_past=bool(ours and theirs and ours.has_undone(theirs, commit=copy.last_commit)),
     )
     if homes and not topology:
         serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
@@ -144,7 +145,7 @@ def ledger_after_restore(
     if reasons := [api.Reason.model_validate(each) for each in restoring.misfits(state, fabric)]:
         raise api.RefusedError(f"The backup does not fit the fabric. {reasons[0].message}", reasons)
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
-    values |= lineage.new_stretch(copy.values, after_commit=copy.last_commit)
+    values |= lineage.new_stretch(copy.values, after_commit=copy.last_commit, replaced=ours)
     for deployment, (in_backup, present) in _heads_that_go_back(copy.values, replaced, saved).items():
         head = msgspec.structs.replace(in_backup, revision=write_log.revision_after(present.revision))
         values[write_log.head_key(deployment)] = msgspec.msgpack.encode(head)  # A revision only rises.

@@ -20,6 +20,7 @@ from tasuki.store.backup import (
     read_ledger,
     read_store,
     repair,
+    require_room,
     restore,
     write_backup,
 )
@@ -42,6 +43,7 @@ __all__ = [
     "read_ledger",
     "read_store",
     "repair",
+    "require_room",
     "restore",
     "write_backup",
 ]

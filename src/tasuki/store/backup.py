@@ -19,7 +19,7 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from tasuki.errors import DamagedError, InputError, NotFoundError, UnavailableError
+from tasuki.errors import DamagedError, InputError, NotFoundError, QuotaError, UnavailableError
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import DEFAULT_TIMING, belongs_to_another, bid
@@ -50,6 +50,10 @@ class Backup:
 
     def contents(self) -> Iterator[tuple[str, bytes]]:
         """Yield each blob that can be read, after the digest of its base if it has one."""
+        return ((base, content) for base, _, content in self.readable_blobs())
+
+    def readable_blobs(self) -> Iterator[tuple[str, bytes, bytes]]:
+        """As `contents`, with each blob's compressed form before its content."""
         bases = {base for base, _ in self.differences}
         kept: dict[str, bytes] = {}
         for packed in self.blobs:
@@ -57,10 +61,10 @@ class Backup:
                 content = records.decompress(packed)
                 if (name := digest(content)) in bases:
                     kept[name] = content
-                yield "", content
+                yield "", packed, content
         for base, packed in self.differences:
             with suppress(zstandard.ZstdError, KeyError):
-                yield base, records.decompress(packed, kept[base])
+                yield base, packed, records.decompress(packed, kept[base])
 
     def sound_blobs(self) -> set[str]:
         """Return the digests of what the copy really holds, worked out from the content."""
@@ -157,8 +161,8 @@ async def restore(
     The store becomes the `cluster`'s, whose next leader outranks `above_epoch` even if the store was lost.
     """
     present = await read_ledger(store)
-    if ledger_after:
-        await asyncio.to_thread(ledger_after, present)
+    planned = await asyncio.to_thread(ledger_after, present) if ledger_after else backup.values
+    await require_room(store, backup, present, planned)
     contents = backup.contents()
     # Until the commit it stays the other cluster's, or a second try would keep what was that one's.
     is_moved = bool(cluster) and await _patiently(partial(belongs_to_another, store, cluster))
@@ -172,17 +176,56 @@ async def restore(
                 await term.shrink_blobs([(base, name)])
         replaced = await term.load()
         values = await asyncio.to_thread(ledger_after, replaced) if ledger_after else backup.values
-        changes = {**dict.fromkeys(replaced), **values}
-        # The store may have no room for a second copy of what stays the same.
-        await term.commit({key: value for key, value in changes.items() if value != replaced.get(key)})
+        await term.commit(_changes(replaced, values))
     if is_moved:
         async with _leading(store, cluster=cluster):
             pass
     return replaced, values
 
 
+async def require_room(store: Store, backup: Backup, present: Values, restored: Values) -> None:
+    """Raise unless the store can take all that a restore writes, beside all that it holds now.
+
+    Nothing may be deleted before the commit, and a store that is full of live keys elects no leader.
+    """
+    keys = await _patiently(partial(store.scan, KeyRange.under(blobs.PREFIX), keys_only=True))
+    whole = (name for name in map(records.name_of, keys) if records.is_whole(name, keys))
+    held = {blobs.name_and_base(name)[0] for name in whole}
+    sizes = await asyncio.to_thread(_blob_sizes, backup)
+    added = [size for name, size in sizes.items() if name not in held]
+    blobs_bytes = sum(kept for _, kept in added) + max((full - kept for full, kept in added), default=0)
+    commit = await records.compress(msgspec.msgpack.encode(_changes(present, restored)))
+    await _require_room_for(store, blobs_bytes + len(commit), "restore")
+
+
+async def _require_room_for(store: Store, needed_bytes: int, operation: str) -> None:
+    usage = await _patiently(store.usage)
+    if needed_bytes > (free_bytes := usage.capacity_bytes - usage.overhead_bytes - usage.used_bytes):
+        raise QuotaError(
+            f"The {operation} needs {-(-needed_bytes >> 20)} MiB beside what the store holds, and the store "
+            f"has {max(0, free_bytes) >> 20} MiB free, so nothing was changed. Give the store more room, or "
+            "delete deployments with `tasuki delete --purge`."
+        )
+
+
+def _blob_sizes(backup: Backup) -> dict[str, tuple[int, int]]:
+    """Return the room that each blob takes when it is put, and once it is stored as in the backup."""
+    sizes = {}
+    for base, packed, content in backup.readable_blobs():
+        sizes[digest(content)] = len(records.compress_now(content) if base else packed), len(packed)
+    return sizes
+
+
+def _changes(replaced: Values, restored: Values) -> dict[str, bytes | None]:
+    """The store may have no room for a second copy of what stays the same."""
+    changes = {**dict.fromkeys(replaced), **restored}
+    return {key: value for key, value in changes.items() if value != replaced.get(key)}
+
+
 async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:
     """Restore the damaged blobs that the backup holds, and leave the ledger as it is."""
+    sizes = await asyncio.to_thread(_blob_sizes, backup)
+    await _require_room_for(store, sum(sizes[name][0] for name in damaged & sizes.keys()), "repair")
     async with _leading(store) as term:
         for _, content in backup.contents():
             if digest(content) in damaged:

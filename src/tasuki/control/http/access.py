@@ -25,7 +25,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
 from tasuki.control.views import DeploymentCounts
-from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
+from tasuki.errors import EndedTokenError, ForbiddenError, InputError, NotFoundError, UnavailableError
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
 from tasuki.rollout.intent import repeats, tenancy
@@ -56,6 +56,7 @@ Most bodies have arrived by the time they are read, and need no timer.
 
 _TENANT_TOKEN_PREFIX = "tenant-"
 _NEEDS_NO_REPORTS = re.compile(r"GET /v1/caller|PUT /v1/deployments/[^/]+")
+_LONGEST_AGE_DIGITS = 9
 _TAKES_NO_KEY = re.compile(r"/(plans?|explanation|trace|captures|drop-samples|packets|machines/\{name\})$")
 """The routes that have a body, and are answered afresh each time: dry runs, probes and machines' reports."""
 
@@ -129,11 +130,15 @@ class RequestContext:
         self.snapshot.situation = self.leader.situation()
         return self
 
-    def keyed_by(self, key: str, request: str) -> repeats.Keyed:
+    def keyed_by(self, key: str, request: str, *, age_s: float = 0.0) -> repeats.Keyed:
         """Scope an idempotency key to the token's owner. A tenant's name may later be given to another."""
         name, rights = self.caller.owner, self.caller.rights
         return repeats.Keyed(
-            name, digest(f"{name} {rights.created_s if rights else 0} {key}".encode()), request
+            name,
+            digest(f"{name} {rights.created_s if rights else 0} {key}".encode()),
+            request,
+            self.arrived_s,
+            age_s,
         )
 
     async def change_once(self, decide: Callable[[Situation], State]) -> State:
@@ -372,7 +377,15 @@ async def identify(
     asked = f"{request.method} {path} {sent}"
     if by_path:
         key, asked = f"{key}\n{path}", f"{asked} {sorted(request.query_params.multi_items())}"
-    return context.keyed_by(key, digest(asked.encode()))
+    return context.keyed_by(key, digest(asked.encode()), age_s=age_of(request))
+
+
+def age_of(request: Request) -> int:
+    """Return how many seconds before it arrived a repeat says that it was first sent."""
+    age = request.headers.get("Idempotency-Age", "0")
+    if not (age.isascii() and age.isdigit() and len(age) <= _LONGEST_AGE_DIGITS):
+        raise InputError("Idempotency-Age is a whole number of seconds.")
+    return int(age)
 
 
 class _LongAnswer(Response):

@@ -19,7 +19,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import api, errors
 from tasuki.control.leading.leader import Leader
-from tasuki.rollout.intent import repeats
+from tasuki.rollout.intent import repeats, spent_keys
 from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.values.digests import digest
 
@@ -62,6 +62,10 @@ async def binding(leader: Leader, keyed: repeats.Keyed | None, *, variant: str =
                 if earlier.request == keyed.request
                 else errors.InputError(repeats.KEY_IS_USED)
             )
+        for key in (keyed.key, key_of_copies):
+            spent_keys.require_unspent(leader.state, "turned_down", keyed.author, key)
+        if keyed.age_s and keyed.key not in leader.state.carried_out:
+            spent_keys.require_traceable(leader.state, keyed.author, keyed.arrived_s - keyed.age_s)
         try:
             yield
         except (errors.TasukiError, GRPCError) as error:

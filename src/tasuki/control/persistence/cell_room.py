@@ -12,9 +12,6 @@ import structlog
 from tasuki.rollout import CellsRead, State
 from tasuki.store import LeaderTerm
 
-_SHARE_WITH_CELLS = 15 / 16
-"""Cells that only switches have may take some of the room that entries and backups must leave."""
-
 Readings = Mapping[str, CellsRead]
 _Cost = Callable[[int, int], int]
 """Gives the room that cells need, from their size and the size of the stored cells that they replace."""
@@ -49,7 +46,7 @@ class CellRoom:
         return self._admit(state, found, used_bytes, lambda new, old: 2 * max(0, new - old))[0]
 
     def _admit(self, state: State, found: Readings, used_bytes: int, cost: _Cost) -> tuple[Readings, int]:
-        room_bytes = _SHARE_WITH_CELLS * self._term.usage.capacity_bytes - used_bytes - self._reserved_bytes
+        room_bytes = self._term.usage.fillable_bytes - used_bytes - self._reserved_bytes
         admitted, taken_bytes = dict(found), 0
         for register in sorted(found, key=lambda each: found[each].snapshot.size_bytes):
             new, old = found[register].snapshot, state.saved_cells.get(register)

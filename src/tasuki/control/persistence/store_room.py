@@ -31,8 +31,8 @@ def require_room(
     """
     usage, share = term.usage, _TENANTS_SHARE if tenant else _OPERATORS_SHARE
     checkpoint_bytes = term.checkpoint_bytes + in_the_ledger * added_bytes
-    beside_a_checkpoint = _SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes - checkpoint_bytes
-    if term.used_bytes + added_bytes > min(share * usage.capacity_bytes, beside_a_checkpoint):
+    peak_bytes = min(_SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes, usage.fillable_bytes)
+    if term.used_bytes + added_bytes > min(share * usage.capacity_bytes, peak_bytes - checkpoint_bytes):
         remedy = "Ask the operator to make room." if tenant else "Delete deployments to make room."
         raise QuotaError(f"The store is too full for new versions or entries. {remedy}")
 

@@ -242,21 +242,6 @@ def write_off(given: Situation, copies: Iterable[CopyId]) -> State:
     return state
 
 
-def keep_later_counts(state: State, latest: State, switch: str, now_s: float) -> None:
-    """Add to a backup's `state` what is known since of a switch's copies. Both tallies are of one boot."""
-    later = latest.tallies[switch]
-    if state.tallies[switch].pipeline != later.pipeline:
-        retire_pipeline(state, switch, now_s)
-        state.tallies[switch] = structs.replace(state.tallies[switch], pipeline=later.pipeline, counters={})
-    state.tallies[switch] = structs.replace(
-        state.tallies[switch], counting=later.counting, is_loss_booked=later.is_loss_booked
-    )
-    for segment in _segments(latest, switch, later):
-        if owner_of(segment) in state.deployments:
-            copy = CopyId(switch, segment, later.boot, later.pipeline)
-            _raise_checkpoint(state, copy, _stored(latest, switch, segment))
-
-
 def retire_pipeline(state: State, switch: str, now_s: float) -> None:
     """Move the counts of a pipeline that has gone to the totals. Book the copies that were still counting."""
     tally = state.tallies.get(switch) or Tally()

@@ -189,7 +189,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
-            forget_receipts(state)
+            forget_receipts(state, situation.now_s)
     message = f"Version {edit.version} of {edit.name} is acknowledged, and adds {metadata_bytes} bytes."
     if edit.entries.discarded_rows:
         message += f" It discards written rows: {edit.entries.discarded_rows:,}."

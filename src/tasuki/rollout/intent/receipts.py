@@ -1,6 +1,7 @@
 """What requests with an idempotency key were answered, for whoever sends one again."""
 
 from tasuki.errors import InputError
+from tasuki.rollout.intent import spent_keys
 from tasuki.rollout.model.deployment_records import (
     Receipt,
 )
@@ -10,10 +11,16 @@ from tasuki.rollout.model.state import State
 KEPT_RECEIPTS = 4096
 
 
-def forget_receipts(state: State) -> None:
+def forget_receipts(state: State, now_s: float) -> None:
     oldest_first = sorted(state.receipts, key=lambda key: state.receipts[key].serial)
-    for key in to_forget((key, name_prefix(key.partition("/")[0])) for key in oldest_first):
+    forgotten = to_forget((key, _owner_of(key)) for key in oldest_first)
+    for key in forgotten:
         del state.receipts[key]
+    spent_keys.add(state, "receipts", ((_owner_of(key), key) for key in forgotten), now_s)
+
+
+def _owner_of(key: str) -> str:
+    return name_prefix(key.partition("/")[0])
 
 
 def receipt_key(name: str, idempotency_key: str) -> str:
@@ -27,7 +34,10 @@ def earlier_answer(
 
     A request is known by its document, or by the version that it restores if that is no longer kept.
     """
-    receipt = None if idempotency_key is None else state.receipts.get(receipt_key(name, idempotency_key))
-    if receipt and (receipt.document != document if document else receipt.restores != restores):
+    if idempotency_key is None:
+        return None
+    if (receipt := state.receipts.get(key := receipt_key(name, idempotency_key))) is None:
+        spent_keys.require_unspent(state, "receipts", _owner_of(key), key)
+    elif receipt.document != document if document else receipt.restores != restores:
         raise InputError("This Idempotency-Key was already used, for a different request.")
     return receipt

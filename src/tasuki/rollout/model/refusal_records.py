@@ -1,4 +1,4 @@
-"""What is stored of a request that had an idempotency key, and was turned down."""
+"""What is stored of a request that had an idempotency key, and was turned down or is long past."""
 
 from dataclasses import dataclass
 
@@ -19,3 +19,16 @@ class TurnedDown:
     @property
     def size_bytes(self) -> int:
         return _KEY_AND_FRAMING_BYTES + len(self.message.encode()) + len(self.reasons.encode())
+
+
+@dataclass(frozen=True, slots=True)
+class SpentKeys:
+    """The hashes of keys that a table has dropped, the last of them at `spent_s`: see `spent_keys.py`.
+
+    With no `hashes`, it stands for all the keys that were dropped until then.
+    """
+
+    table: str
+    owner: str
+    hashes: bytes
+    spent_s: float

@@ -23,7 +23,7 @@ from tasuki.rollout.model.generation_records import Generation, Generations, Sta
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MachineRecord, NamedToken, NodeMove, OperatorToken, Topology
-from tasuki.rollout.model.refusal_records import TurnedDown
+from tasuki.rollout.model.refusal_records import SpentKeys, TurnedDown
 from tasuki.rollout.model.retention import name_prefix, owner_of_author, to_forget
 
 KEPT_EVENTS = 4096
@@ -264,6 +264,7 @@ class State:
     receipts: IndexedTable[str, Receipt] = field(default_factory=IndexedTable)
     carried_out: IndexedTable[str, CarriedOut] = field(default_factory=IndexedTable)
     turned_down: IndexedTable[str, TurnedDown] = field(default_factory=IndexedTable)
+    spent_keys: IndexedTable[int, SpentKeys] = field(default_factory=IndexedTable)
     releases: IndexedTable[int, Release] = field(default_factory=IndexedTable)
     generations: Generations = field(default_factory=Generations)
     nodes: Nodes = field(default_factory=Nodes)

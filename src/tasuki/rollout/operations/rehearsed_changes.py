@@ -124,7 +124,7 @@ def _rehearse_once(
         asked = decide(before)
     if isinstance(asked, Refusal):
         return ChangeVerdict(reasons=asked.reasons)
-    if asked.changed_tables(before.state) <= {"carried_out"}:
+    if asked.changed_tables(before.state) <= {"carried_out", "spent_keys"}:
         return ChangeVerdict()
     needed = _for_a_worker(replace(before, state=asked))
     attempt = partial(_rehearse, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
@@ -208,7 +208,7 @@ def _for_a_worker(situation: Situation) -> State:
         tallies=Tallies(),
         totals=IndexedTable(),
     )
-    state.carried_out, state.turned_down = IndexedTable(), IndexedTable()
+    state.carried_out, state.turned_down, state.spent_keys = IndexedTable(), IndexedTable(), IndexedTable()
     state.set_topology(changes.topology_of(situation))
     return state
 

@@ -33,6 +33,7 @@ SOURCES = {
     "trash": RestoreSource.BACKUP,
     "carried_out": RestoreSource.BACKUP,
     "turned_down": RestoreSource.BACKUP,
+    "spent_keys": RestoreSource.BACKUP,
     "releases": RestoreSource.BACKUP,
     "tenants": RestoreSource.BACKUP,
     "events": RestoreSource.BACKUP,

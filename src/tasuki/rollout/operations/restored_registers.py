@@ -2,10 +2,9 @@
 
     **A restore winds back a deployment's registers only if it winds back the deployment.**
 
-It does so if the backup has another acknowledged version, or holds back a version that has served since. A
-stopped cluster's backup also brings its own cells back, since they are all of one instant. Any other
-deployment *goes on*: it keeps its stored snapshots, and its registers' members become their keepers, as in a
-stop.
+It does so if the backup has another acknowledged version, or holds back a version that has served since. Any
+other deployment *goes on*: it keeps its stored snapshots, and its registers' members become their keepers, as
+in a stop.
 """
 
 from dataclasses import replace
@@ -13,9 +12,9 @@ from dataclasses import replace
 from tasuki.forwarding import Snapshot
 from tasuki.p4 import is_added
 from tasuki.rollout.counts import accounts
+from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.generation_records import as_stored
-from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.registers.quorums import is_the_tenants
@@ -23,18 +22,28 @@ from tasuki.rollout.routing.generations import empty_generation
 from tasuki.rollout.view.situation import Situation
 
 
-def going_on(saved: State, latest: State | None) -> set[str]:
-    """Name the deployments that go on. `latest` is the state that is replaced, if the backup is its past."""
+def going_on(saved: State, latest: State | None, *, is_restored_since: bool) -> set[str]:
+    """Name the deployments that go on. `latest` is the state that is replaced, if the backup is its past.
+
+    If an earlier backup has been restored since, any cells that it wound back were booked as a loss.
+    """
     if latest is None:
         return set()
     return {
-        name for name in saved.deployments.keys() & latest.deployments.keys() if _goes_on(name, saved, latest)
+        name
+        for name in saved.deployments.keys() & latest.deployments.keys()
+        if _goes_on(name, saved, latest)
+        and not (is_restored_since and _losses(name, saved) != _losses(name, latest))
     }
+
+
+def _losses(name: str, state: State) -> int:
+    return state.totals.get(name, Totals()).register_losses
 
 
 def _goes_on(name: str, saved: State, latest: State) -> bool:
     then, now = saved.deployments[name], latest.deployments[name]
-    if then.version != now.version or None in (then.target, now.target) or then.run_state is RunState.STOPPED:
+    if then.version != now.version or None in (then.target, now.target):
         return False
     serves = _serving_version(latest, now)
     return serves == _serving_version(saved, then) or (serves == then.version and not then.paused)

@@ -17,7 +17,7 @@ from msgspec import structs
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding.node import WAITING
 from tasuki.place import Network, gate
-from tasuki.rollout.counts import accounts, counters, settlement
+from tasuki.rollout.counts import accounts, settlement
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.model.count_records import Tally, Totals
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -25,7 +25,7 @@ from tasuki.rollout.model.generation_records import Generation, Generations, Sta
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import State, TimelineEvent, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
-from tasuki.rollout.operations import restored_registers
+from tasuki.rollout.operations import restored_counters, restored_registers
 from tasuki.rollout.operations.restore_sources import with_hardware
 from tasuki.rollout.operations.reverting import keep_history
 from tasuki.rollout.routing.generations import empty_generation, empty_successor
@@ -45,12 +45,14 @@ def restored(
     latest: State | None = None,
     is_its_past: bool = True,
     is_same_store: bool = True,
+    was_its_past: bool = False,
 ) -> State:
     """Return the state to start from. No running node has seen a serial above `after_serial`.
 
     `latest` is the state that is replaced. It knows of the backup's deployments only if it `is_same_store`,
     and what became of their cells only if the backup `is_its_past`. Otherwise `latest` may be an old copy, or
-    come from an earlier backup.
+    come from an earlier backup. If the backup `was_its_past` until another restore, it still knows of the
+    deployments that went on through that one.
     """
     replaced, latest = latest or State(), latest if is_same_store else None
     state = saved.draft()
@@ -60,18 +62,21 @@ def restored(
             add_unknown_fates(state, generation.deployment, generation.lost)
     situation = Situation(Network(fabric), state, Observed(), now_s)
     if latest:
-        _keep_losses(state, latest, now_s)
+        _keep_losses(state, latest)
     running = replaced
     if latest and latest.serial < saved.serial:  # It is an old copy. Serials never fall, even in a restore.
         latest, running = None, State()
     successor = latest if is_its_past else None
-    going_on = restored_registers.going_on(saved, successor)
+    knowing = latest if is_its_past or was_its_past else None
+    going_on = restored_registers.going_on(saved, knowing, is_restored_since=not is_its_past)
+    if latest:
+        restored_counters.take_out(state)
     for deployment in saved.deployments.values():
         if deployment.id not in going_on:
             restored_registers.book_wound_back(situation, deployment, successor)
         _take_back(situation, deployment, latest, running)
-        if successor and deployment.id in going_on:
-            restored_registers.go_on(situation, deployment.id, successor)
+        if latest and deployment.id in going_on:
+            restored_registers.go_on(situation, deployment.id, latest)
     forget_lost_detours(state, fabric)
     state = with_hardware(state, replaced, fabric, latest=latest, running=running)
     situation = replace(situation, state=state)
@@ -80,6 +85,8 @@ def restored(
     if latest:
         _keep_packet_counts(state, latest, now_s)
         _raise_packet_counts(state, saved)
+        followed = latest.deployments.keys() if is_its_past else going_on
+        restored_counters.go_on(state, saved, latest, followed=followed, now_s=now_s)
     _complete_the_backups_counts(situation, latest, running)
     _keep_queues(state, latest)
     for rack, owners in running.vni_owners.items():
@@ -263,21 +270,15 @@ def _keep_queues(state: State, latest: State | None) -> None:
             state.stored_queues[name] = replace(queue, summary=replace(summary, waiting=0))
 
 
-def _keep_losses(state: State, latest: State, now_s: float) -> None:
-    """Losses stay booked. A program's counts go back too, if they left their switches or are cleared."""
+def _keep_losses(state: State, latest: State) -> None:
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         ours, theirs = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
-        was_cleared = latest.deployments[name].counter_epoch != state.deployments[name].counter_epoch
-        is_short = was_cleared or theirs.counters != ours.counters
         state.totals[name] = replace(
             ours,
             register_losses=max(ours.register_losses, theirs.register_losses),
-            counter_losses=max(ours.counter_losses, theirs.counter_losses) + is_short,
+            counter_losses=max(ours.counter_losses, theirs.counter_losses),
             count_gaps=max(ours.count_gaps, theirs.count_gaps),
         )
-        if is_short:
-            message = "Counts that were made after the backup may have been lost."
-            state.record(TimelineEvent(now_s, "counts_lost", message, deployment=name))
 
 
 def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
@@ -307,7 +308,6 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             queued_digests=tally.queued_digests,
             sealed_queues=tally.sealed_queues,
         )
-        counters.keep_later_counts(state, latest, node, now_s)
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         in_backup_totals, so_far = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
         state.totals[name] = replace(

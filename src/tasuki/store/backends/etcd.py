@@ -37,6 +37,8 @@ _SLOWEST_BYTES_PER_S = 1 << 20
 _PAGE_KEYS = 256
 _FEWEST_TO_OUTVOTE_ONE = 3
 _PAGE_ALLOWANCE_S = 1.0
+_OVERHEAD_SHARE = 1 / 16
+"""The quota is for the file, which also has history that awaits compaction, and gaps between values."""
 _NO_SPACE = "database space exceeded"
 _SHRINKING_TAKES_S = 600.0
 _SHRINK_AGAIN_AFTER_S = 5.0
@@ -123,7 +125,8 @@ class EtcdStore:
 
     async def usage(self) -> Usage:
         status = await self._call("Maintenance/Status", messages.StatusRequest())
-        return Usage(status.dbSizeInUse, await self._quota.capacity_bytes(status, self._by_preference[0]))
+        capacity_bytes = await self._quota.capacity_bytes(status, self._by_preference[0])
+        return Usage(status.dbSizeInUse, capacity_bytes, int(_OVERHEAD_SHARE * capacity_bytes))
 
     async def compact(self) -> None:
         """Forget the history from before the last call, unless a scan of ours may still be reading it."""

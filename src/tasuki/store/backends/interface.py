@@ -9,6 +9,7 @@ from typing import Protocol, Self
 # operations, with its checksum.
 MAX_OPERATIONS = 60
 MAX_WRITE_BYTES = 512 << 10
+_KEPT_FREE_BYTES = 2 << 20
 
 
 class TlsFiles(Protocol):
@@ -44,10 +45,19 @@ class StoreWrite:
 
 @dataclass(frozen=True, slots=True)
 class Usage:
-    """How much a store holds, and how much it can. Room that deletions have freed does not count as used."""
+    """How much a store holds, and how much it can. Room that deletions have freed does not count as used.
+
+    `overhead_bytes` of the capacity are for the backend's own work: its logs, its history and its gaps.
+    """
 
     used_bytes: int
     capacity_bytes: int
+    overhead_bytes: int = 0
+
+    @property
+    def fillable_bytes(self) -> int:
+        """The most that any operation may take at its peak. Elections, drains and deletions have the rest."""
+        return self.capacity_bytes - self.overhead_bytes - min(_KEPT_FREE_BYTES, self.capacity_bytes // 16)
 
 
 class Store(Protocol):

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import re
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -13,7 +12,7 @@ from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from tasuki import api, p4
-from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
+from tasuki.control.http.access import Context, RequestContext, SubmissionRoute, age_of
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
 from tasuki.control.inspection.rows import MOST_SEARCHED_ROWS, search, summary_of
@@ -60,10 +59,8 @@ async def write_entries(
     If ports that are cut off keep it from being live, the answer is 202 and names them.
     A repeat may say in the header `Idempotency-Age` how many seconds ago it was first sent.
     """
-    age = request.headers.get("Idempotency-Age", "0")
-    if not re.fullmatch("[0-9]{1,9}", age):
-        raise InputError("Idempotency-Age is a whole number of seconds.")
-    age_s = int(age) and int(age) + context.leader.situation().now_s - context.arrived_s
+    age = age_of(request)
+    age_s = age and age + context.leader.situation().now_s - context.arrived_s
     written = await write(context, name, await request.body(), idempotency_key, age_s)
     response.status_code = status_of(written)
     return written
