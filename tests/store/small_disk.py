@@ -1,6 +1,7 @@
 """Fills, churns and empties SQLite's store on a small disk. Its one leader must last through all of it.
 
-It mounts a file system, so give it a namespace: unshare -rm python -m tests.store.small_disk FOLDER SEED STEPS
+It mounts a file system, so give it a namespace:
+unshare -rm python -m tests.store.small_disk FOLDER SEED STEPS
 """
 
 import asyncio
