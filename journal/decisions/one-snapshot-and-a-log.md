@@ -54,7 +54,7 @@ The disk is on the packets' path only if the ring is full, and once when a node 
 ## What is left
 
 A holder with `copies: 1` had no gate, and logged up to 50 ms after a packet had left. [It now has one](a-lone-holders-log-is-its-follower.md).
-A stopped cluster's backup still brings its own cells back, for [the same reason as before](registers-through-a-restore.md).
+A stopped cluster's backup brought its own cells back, [until that was found to be a bug](../bugs/stop-and-restore/a-restore-set-counts-and-cells-back.md).
 
 ## Details that forwarding.md leaves out
 

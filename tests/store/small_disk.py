@@ -66,7 +66,7 @@ async def exercise(disk: Path, seed: int, steps: int) -> None:
                 await run.random.choices([run.add_a_blob, run.write_rows, run.delete], [3, 10, 1])[0]()
         await run.fill(run.add_a_blob)
         await run.delete(1)
-        await run.fill(run.add_a_blob)
+        await asyncio.gather(*(run.fill(run.add_a_blob) for _ in range(12)))
 
         # Other files take all that is left. A small register must still be saved, and a deletion be made.
         with contextlib.suppress(OSError):

@@ -19,7 +19,7 @@ OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
 def test_a_leader_lasts_through_all_that_a_small_disk_admits(tmp_path):
     if not shutil.which("unshare") or subprocess.run([*OWN_MOUNTS, "true"], check=False).returncode:
         pytest.skip("this user may not mount a file system")
-    command = [*OWN_MOUNTS, sys.executable, "-m", "tests.store.small_disk", tmp_path, "0", "60"]
+    command = [*OWN_MOUNTS, sys.executable, "-m", "tests.store.small_disk", tmp_path, "0", "200"]
     subprocess.run(command, check=True, timeout=120)
 
 

@@ -33,6 +33,11 @@ Outcome = TypeVar("Outcome")
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
 LOOK_AROUND_EVERY_S = 0.5
+_WORKED_ON_S = 3.0
+"""An orchestrator that held a request this long was leading, so the patience for finding a leader is renewed.
+
+Each does that once for a request, or one that ends every leader would be sent for ever.
+"""
 _PIECE_BYTES = 1 << 20
 _IDLE_CONNECTIONS = 20
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
@@ -133,15 +138,19 @@ class Transport:
         if request.method != "GET" and not request.idempotency_key:
             request = replace(request, idempotency_key=uuid.uuid4().hex)
         first_sent_s, deadline_s, maybe_done = time.time(), None, False
+        renewed_by: set[httpx.URL] = set()
         while True:
+            began_s, has_timed_out = time.monotonic(), False
             try:
                 response = self._attempt(request, time.time() - first_sent_s if maybe_done else 0)
             except _SupersededError as error:
                 trouble, maybe_done = f"{self._leader} did not answer, and does not lead.", True
                 self._leader = error.leader
                 if request.may_repeat:
+                    deadline_s = None
                     continue
             except httpx.TransportError as error:
+                has_timed_out = isinstance(error, httpx.TimeoutException)
                 maybe_done |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
                 trouble = f"{self._leader} did not answer: {error or 'timed out'}."
                 if isinstance(error.__cause__, StrangerError):
@@ -156,6 +165,13 @@ class Transport:
                     raise _error(response)
                 maybe_done |= response.is_server_error
                 trouble = str(_error(response))
+            if (
+                not has_timed_out
+                and time.monotonic() >= began_s + _WORKED_ON_S
+                and self._leader not in renewed_by
+            ):
+                renewed_by.add(self._leader)
+                deadline_s = None
             deadline_s = deadline_s or time.monotonic() + self._patience_s
             if time.monotonic() >= deadline_s or (maybe_done and not request.may_repeat):
                 raise errors.UnavailableError(trouble + (_doubt_about(request) if maybe_done else ""))

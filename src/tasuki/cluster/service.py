@@ -31,6 +31,7 @@ from tasuki.errors import ConflictError, TasukiError
 from tasuki.software import THIS_SOFTWARE, SoftwareVersion
 from tasuki.system import priorities, shared_files
 from tasuki.system.private_files import replace_file
+from tasuki.system.timeouts import within
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 from tasuki.wire.listener import Listener
@@ -285,9 +286,9 @@ class ClusterService:
         await _wait_for(any, "readyz", blueprint, self._state)
         self._has_leader = True
         with suppress(TimeoutError):
-            await asyncio.wait_for(_wait_for(all, "healthz", blueprint, self._state), _LATE_ORCHESTRATOR_S)
+            await within(_wait_for(all, "healthz", blueprint, self._state), _LATE_ORCHESTRATOR_S)
         with suppress(TimeoutError):  # A leader that is frozen takes no report, and must still be reached.
-            await asyncio.wait_for(agent.has_reported.wait(), _FIRST_REPORT_S)
+            await within(agent.has_reported.wait(), _FIRST_REPORT_S)
 
     async def _announce(
         self, blueprint: Blueprint, tasks: asyncio.TaskGroup, ready: asyncio.Task[None]

@@ -37,6 +37,7 @@ from tasuki.store import LeaderTerm, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING
 from tasuki.store.pulse import start_pulse
 from tasuki.system.program_clock import PROGRAM_CLOCK
+from tasuki.system.timeouts import within
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
@@ -208,7 +209,7 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
         log.info("has loaded the store", took_s=round(time.monotonic() - began_s, 3), absent=sorted(absent))
         # The rest of the API answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
+            await within(leader.informed.wait(), REPORTS_DUE_S)
         server.leader, server.health = leader, HealthChecks(leader, server.store, server.settings)
         server.takeover.end()
         log.info("has taken over", took_s=round(time.monotonic() - began_s, 3))

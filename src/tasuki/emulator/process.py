@@ -18,6 +18,7 @@ from tasuki.emulator.loader import Loader, own_loader
 from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric
+from tasuki.system.timeouts import within
 from tasuki.wire.directory import Directory
 from tasuki.wire.process_probe import LEAVE_SIGNAL
 
@@ -113,7 +114,7 @@ async def leave(device: Device) -> None:
     device.bequeath_queues()
     device.reporter.state_changed()
     with contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(device.reporter.last_was_read.wait(), _LAST_REPORT_S)
+        await within(device.reporter.last_was_read.wait(), _LAST_REPORT_S)
 
 
 def _terminate(device: Device) -> None:

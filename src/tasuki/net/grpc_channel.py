@@ -3,7 +3,6 @@
 import asyncio
 import socket
 import ssl
-import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -13,32 +12,16 @@ from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
 from grpclib.encoding.proto import ProtoCodec
 from grpclib.exceptions import ProtocolError, StreamTerminatedError
 from grpclib.protocol import H2Protocol
-from grpclib.utils import Wrapper
 from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
-from tasuki.net import tcp
+from tasuki.net import grpc_cancelling, tcp
 from tasuki.net.grpc_connection import SharedConnection
 
 # uvloop raises RuntimeError on a write to a connection that has just closed.
 CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)
 
-_end_call = Wrapper.cancel
-
-
-def _end_call_and_uncancel(call: Wrapper, error: Exception) -> None:
-    """grpclib ends a call by cancelling its task, and leaves that task counted as cancelled.
-
-    Before Python 3.11.3, every later `asyncio.timeout` in such a task raises CancelledError and not
-    TimeoutError, which ends the task in silence. Debian 12 has Python 3.11.2.
-    """
-    _end_call(call, error)
-    for task in call._tasks:
-        task.uncancel()
-
-
-if sys.version_info < (3, 11, 3):
-    Wrapper.cancel = _end_call_and_uncancel  # type: ignore[method-assign, assignment]
+grpc_cancelling.install()
 
 
 class GrpcChannel(Channel):

@@ -121,6 +121,8 @@ class Ledger:
         """When the last checkpoint ended, by the monotonic clock. It is infinite during one."""
         self.room_bytes = math.inf
         """The most that all its records together can take."""
+        self.outgoing_bytes = 0
+        """What a checkpoint that is under way takes beyond `stored_bytes`, until it deletes the old records."""
         self._turn, self._staging, self._checkpointing = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
 
     @classmethod
@@ -182,8 +184,9 @@ class Ledger:
             if self.stored_bytes + len(packed) > self.room_bytes:
                 return False
             after.start_log(len(packed))
+            self.outgoing_bytes = len(packed)
             await self._save_whole(after.number, packed)
-            self._state = after
+            self._state, self.outgoing_bytes = after, 0
             return True
 
     @property
@@ -210,10 +213,11 @@ class Ledger:
             return
         async with self._checkpointing:
             self.checkpointed_s, number = math.inf, state.number
+            self.outgoing_bytes = self.stored_bytes
             state.start_log(needed_bytes)
             packed = await records.compress_pieces(_encoded(dict(state.values)))
             await self._save_whole(number, packed)
-            state.whole_bytes = len(packed)
+            state.whole_bytes, self.outgoing_bytes = len(packed), 0
 
     async def _save_whole(self, number: int, packed: bytes) -> None:
         name = _name(number, "whole")

@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable
 IsGone = Callable[[str], Awaitable[bool]]
 """Says whether the process at an address has died, or its machine is out of reach."""
 
+_LATE_S = 0.05
+
 
 class Suspicion:
     def __init__(self, is_gone: IsGone | None, *, after_s: float) -> None:
@@ -21,7 +23,20 @@ class Suspicion:
         """Forget what is known, and probe the leader if no later write is seen for `after_s`."""
         self.close()
         self._address = address
-        self._timer = asyncio.get_running_loop().call_later(self._after_s, self._begin_probe)
+        self._await_a_write()
+
+    def _await_a_write(self) -> None:
+        """A timer that runs late shows that this process has stalled, and so could see no write."""
+        loop = asyncio.get_running_loop()
+        due_s = loop.time() + self._after_s
+
+        def end_the_wait() -> None:
+            if loop.time() > due_s + _LATE_S:
+                self._await_a_write()
+            else:
+                self._begin_probe()
+
+        self._timer = loop.call_at(due_s, end_the_wait)
 
     async def is_confirmed(self, *, silent_s: float) -> bool:
         """Return the answer of a probe that has begun or is due. Each answer is used once."""

@@ -13,6 +13,7 @@ from tasuki.store.backends.interface import Store, StoreWrite, Usage
 from tasuki.store.blobs import StoredBlobs
 from tasuki.store.fence import Fence
 from tasuki.store.ledger import Changes, Ledger
+from tasuki.system.timeouts import within
 
 T = TypeVar("T")
 
@@ -47,6 +48,7 @@ class LeaderTerm:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._next_confirmation: asyncio.Task[None] | None = None
         self._confirming = asyncio.Lock()
+        self._unfinished_bytes = 0
         self._callers = 0
         self._last_callers = 0
 
@@ -105,7 +107,7 @@ class LeaderTerm:
     async def resign(self) -> None:
         """End the term, so that the next leader need not wait. Never raises."""
         with suppress(DeposedError, TimeoutError):
-            await asyncio.wait_for(self._fence.resign(), _RESIGN_TIMEOUT_S)
+            await within(self._fence.resign(), _RESIGN_TIMEOUT_S)
         self._fence.end("it resigned")
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
@@ -145,22 +147,27 @@ class LeaderTerm:
 
     @property
     def peak_bytes(self) -> int:
-        """The store's use during the next checkpoint, with the commits that `usage` does not show yet."""
+        """The most that the store will hold if nothing more is admitted.
+
+        That is during a checkpoint, either the one under way or the next, and with all unfinished writes.
+        """
         measured_bytes = self.usage.used_bytes + self.checkpoint_bytes
-        ledger_bytes = self._ledger.stored_bytes + self._ledger.checkpoint_bytes
-        return max(measured_bytes, self._blobs.total_bytes + ledger_bytes)
+        second_copy_bytes = max(self._ledger.checkpoint_bytes, self._ledger.outgoing_bytes)
+        counted_bytes = self._blobs.total_bytes + self._ledger.stored_bytes + second_copy_bytes
+        return max(measured_bytes, counted_bytes) + self._unfinished_bytes
 
     async def commit(self, changes: Changes) -> None:
         """Set these keys, and delete the keys set to None: atomically, durably, and in the order of calls."""
-        await self._finish(self._ledger.commit(dict(changes)))
+        await self._write(self._ledger.commit(dict(changes)), changes.values())
 
     async def commit_in_stages(self, changes: Changes) -> None:
         """As `commit`, but if the changes are large, later calls of `commit` may take effect first."""
-        await self._finish(self._ledger.commit_in_stages(dict(changes)))
+        await self._write(self._ledger.commit_in_stages(dict(changes)), changes.values())
 
     async def put_blobs(self, blobs: Iterable[bytes]) -> list[str]:
         """Store each durably, unless it is there already and undamaged. Returns their digests."""
-        return await self._finish(self._blobs.put(list(blobs)))
+        contents = list(blobs)
+        return await self._write(self._blobs.put(contents), contents)
 
     async def get_blob(self, digest: str) -> bytes:
         return await self._blobs.get(digest)
@@ -204,13 +211,13 @@ class LeaderTerm:
         """
         while not self._fence.ended.is_set():
             with suppress(TimeoutError):
-                await asyncio.wait_for(self.lost(), every_s - self._fence.quiet_s)
+                await within(self.lost(), every_s - self._fence.quiet_s)
             if self._fence.quiet_s >= every_s:
                 await self._fence.write(StoreWrite())
 
     async def _checkpoint_if_due(self) -> None:
         capacity_bytes = self.usage.capacity_bytes
-        free_bytes = capacity_bytes - self._blobs.total_bytes - self._ledger.stored_bytes
+        free_bytes = self._room_for_the_ledger_bytes - self._ledger.stored_bytes
         await self._ledger.checkpoint_if_due(
             most_garbage_bytes=_GARBAGE_SHARE * capacity_bytes, free_bytes=free_bytes
         )
@@ -227,14 +234,29 @@ class LeaderTerm:
 
     def _note_usage(self, usage: Usage) -> None:
         self.usage = usage
-        self._ledger.room_bytes = usage.capacity_bytes - self._blobs.total_bytes
+        self._ledger.room_bytes = self._room_for_the_ledger_bytes
+
+    @property
+    def _room_for_the_ledger_bytes(self) -> int:
+        return self.usage.capacity_bytes - self.usage.overhead_bytes - self._blobs.total_bytes
 
     async def _repeat(self, period_s: float, chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while not self._fence.ended.is_set():
             try:
-                await asyncio.wait_for(self.lost(), period_s)
+                await within(self.lost(), period_s)
             except TimeoutError:
                 await chore()
+
+    async def _write(self, work: Coroutine[Any, Any, T], values: Iterable[bytes | None]) -> T:
+        """Finish some work, and count the values that it writes in `peak_bytes` meanwhile."""
+
+        def release(_: object) -> None:
+            self._unfinished_bytes -= size_bytes
+
+        size_bytes, task = sum(map(len, filter(None, values))), self._start(work)
+        self._unfinished_bytes += size_bytes
+        task.add_done_callback(release)
+        return await asyncio.shield(task)
 
     async def _finish(self, work: Coroutine[Any, Any, T]) -> T:
         return await asyncio.shield(self._start(work))

@@ -25,6 +25,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
+from tasuki.system.timeouts import within
 from tasuki.wire.peers import is_listening
 from tasuki.wire.process_probe import (
     CELLS_FILE,
@@ -107,7 +108,7 @@ class Supervisor:
         async with self._turns[name]:
             if child := self._latest.get(name):
                 try:  # it may have been killed a moment ago
-                    await asyncio.wait_for(child.wait(), _DYING_TAKES_S)
+                    await within(child.wait(), _DYING_TAKES_S)
                 except TimeoutError:
                     raise ConflictError(f"{name} is running as pid {child.pid}. Stop it first.") from None
             if wipe:
@@ -135,7 +136,7 @@ class Supervisor:
                 if self._share[name].role is Role.ENDPOINT:
                     child.signal(LEAVE_SIGNAL)
                     with suppress(TimeoutError):
-                        await asyncio.wait_for(child.wait(), LONGEST_STAY_S + _DYING_TAKES_S)
+                        await within(child.wait(), LONGEST_STAY_S + _DYING_TAKES_S)
                 child.signal(signal.SIGKILL)
                 await child.wait()
                 await self._launch(name, _FIRST_RESTART_DELAY_S)

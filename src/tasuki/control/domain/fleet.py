@@ -31,6 +31,7 @@ from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.p4runtime.hits import Hits
 from tasuki.system.cancelling import unless_cancelled
+from tasuki.system.timeouts import timeout_while_listening
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs
@@ -88,7 +89,7 @@ async def reaches_a_controller(directory: Directory) -> bool:
 
 async def _reaches(controller: str, directory: Directory, within_s: float = _HANDSHAKE_TIMEOUT_S) -> bool:
     try:
-        async with asyncio.timeout(within_s):
+        async with timeout_while_listening(within_s):
             channel = await dial(controller, directory.controllers[controller], directory, FromController)
     except OSError:
         return False

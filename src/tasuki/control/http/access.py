@@ -31,6 +31,7 @@ from tasuki.rollout import Deployment, Requester, Situation, State, intent, vers
 from tasuki.rollout.intent import repeats, tenancy
 from tasuki.rollout.model.deployment_records import Version
 from tasuki.store import current_leader
+from tasuki.system.timeouts import within
 from tasuki.values.digests import digest, digest_of_file
 from tasuki.values.json_text import as_utf8, reject_repeated_keys
 from tasuki.wire.directory import Directory
@@ -275,7 +276,7 @@ async def confirmed_leader(request: Request) -> Leader:
         await own.term.confirm()
         return own
     try:
-        leader = await asyncio.wait_for(current_leader(server.store), FIND_LEADER_WITHIN_S)
+        leader = await within(current_leader(server.store), FIND_LEADER_WITHIN_S)
     except TimeoutError:
         raise UnavailableError("This orchestrator does not lead, and its store does not answer.") from None
     if leader in (None, str(server.settings.directory.orchestrators[server.settings.name])):

@@ -26,6 +26,7 @@ from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.p4runtime.arbitration import election_id_of
 from tasuki.p4runtime.pipeline import by_id
 from tasuki.p4runtime.values import invalid
+from tasuki.system.timeouts import within
 from tasuki.wire.p4runtime import calls, parcels, relay
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
@@ -200,7 +201,7 @@ async def _bid(controller: ControllerStream, request: p4r.StreamMessageRequest) 
         await _let_the_holder_return(switch, update)
     if isinstance(rival := switch.controllers.arbiter.rival(controller, update), ControllerStream):
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(rival.has_left.wait(), _TIME_TO_LEAVE_S)
+            await within(rival.has_left.wait(), _TIME_TO_LEAVE_S)
     if not controller.is_replaced.is_set():
         _tell(switch.controllers.arbiter.bid(controller, update, highest_known=controller.highest_known))
         controller.has_bid = True

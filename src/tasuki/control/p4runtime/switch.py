@@ -33,6 +33,7 @@ from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
 from tasuki.split import tables_left_out
+from tasuki.system.timeouts import within
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tasuki.writes import Repeatable, WriteOutcome
@@ -342,7 +343,7 @@ class TenantSwitch:
 
     async def watch_access_briefly(self) -> None:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self.leader.term.lost(), 0.5)
+            await within(self.leader.term.lost(), 0.5)
             raise DeposedError("This orchestrator no longer leads.")
         self.require_access()
         self.controllers.note_awake(time.monotonic())

@@ -30,9 +30,9 @@ def require_room(
     What is added `in_the_ledger` needs as much again at each checkpoint.
     """
     usage, share = term.usage, _TENANTS_SHARE if tenant else _OPERATORS_SHARE
-    checkpoint_bytes = term.checkpoint_bytes + in_the_ledger * added_bytes
-    peak_bytes = min(_SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes, usage.fillable_bytes)
-    if term.used_bytes + added_bytes > min(share * usage.capacity_bytes, peak_bytes - checkpoint_bytes):
+    peak_bytes = term.peak_bytes + (1 + in_the_ledger) * added_bytes
+    most_bytes = min(_SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes, usage.fillable_bytes)
+    if term.used_bytes + added_bytes > share * usage.capacity_bytes or peak_bytes > most_bytes:
         remedy = "Ask the operator to make room." if tenant else "Delete deployments to make room."
         raise QuotaError(f"The store is too full for new versions or entries. {remedy}")
 

@@ -19,6 +19,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.pages import CellSpan
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.system.program_clock import PROGRAM_CLOCK
+from tasuki.system.timeouts import within
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import Counters, Extern, LinkPacket, Query
 from tasuki.wire.p4runtime.schema import NodeSchema
@@ -176,7 +177,7 @@ async def _capture(device: Device, query: externs.CaptureQuery) -> list[LinkPack
             full.set()
 
     with device.node.tap(query.neighbour, keep), contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(full.wait(), query.seconds)
+        await within(full.wait(), query.seconds)
     return packets
 
 

@@ -21,6 +21,7 @@ from tasuki.errors import UnavailableError
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.store.backends.etcd_sums import PREFIX
 from tasuki.store.backends.interface import MAX_WRITE_BYTES
+from tasuki.system.timeouts import within
 
 QUOTA_KEY = PREFIX + b"quota-bytes"
 DEFAULT_QUOTA_BYTES = 2 << 30
@@ -76,7 +77,7 @@ class EtcdQuota:
             self._full_at_bytes = min(full_at_bytes, self._assumed_bytes or full_at_bytes)
             self._measured.clear()
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._measured.wait(), _MEASURED_WITHIN_S)
+                await within(self._measured.wait(), _MEASURED_WITHIN_S)
 
     async def _assume(self) -> int:
         stored = (await self._call("KV/Range", messages.RangeRequest(key=QUOTA_KEY))).kvs

@@ -1,10 +1,7 @@
 """Calls to one etcd member, with aetcd's messages over grpclib. Each call works on etcd 3.4 to 3.6."""
 
-import asyncio
-import contextlib
 import re
 import ssl
-from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import httpx
@@ -17,39 +14,11 @@ from tasuki.errors import UnavailableError
 from tasuki.net.addresses import host_and_port
 from tasuki.net.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.store.backends.interface import TlsFiles
+from tasuki.system.timeouts import timeout_while_listening
 
 messages: Any = rpc_pb2
 
 _QUOTA = re.compile(r"^etcd_server_quota_backend_bytes (-?\d\S*)$", re.MULTILINE)
-_LISTEN_S = 0.05
-
-
-@contextlib.asynccontextmanager
-async def _timeout_while_listening(timeout_s: float, progress: Callable[[], float]) -> AsyncIterator[None]:
-    """Time out as `asyncio.timeout` does, but do not count the time by which this event loop runs late.
-
-    A busy leader would otherwise close the connection to a member whose answer it has only not read yet.
-    The time begins again whenever `progress()` has changed.
-    """
-    loop = asyncio.get_running_loop()
-    timer: asyncio.Handle
-    seen = progress()
-
-    def count_down(left_s: float) -> None:
-        nonlocal timer, seen
-        if seen != progress():
-            seen, left_s = progress(), timeout_s
-        if left_s > 0:
-            timer = loop.call_later(min(left_s, _LISTEN_S), count_down, left_s - _LISTEN_S)
-        else:
-            timeout.reschedule(0)
-
-    async with asyncio.timeout(None) as timeout:
-        timer = loop.call_soon(count_down, timeout_s)
-        try:
-            yield
-        finally:
-            timer.cancel()
 
 
 class EtcdConnection:
@@ -71,7 +40,7 @@ class EtcdConnection:
         reply_type = getattr(messages, type(request).__name__.replace("Request", "Response"))
         stub = UnaryUnaryMethod(channel, f"/etcdserverpb.{method}", type(request), reply_type)
         try:
-            async with _timeout_while_listening(timeout_s, lambda: channel.busy_s if is_bulk else 0.0):
+            async with timeout_while_listening(timeout_s, lambda: channel.busy_s if is_bulk else 0.0):
                 return await stub(request)
         except GRPCError as error:
             raise UnavailableError(f"etcd at {self._address} answered: {error.message}.") from error

@@ -71,6 +71,7 @@ class SqliteStore:
         is_marked = bool(write.puts or write.deletes)  # A lost heartbeat is no loss.
 
         def transaction(database: sqlite3.Connection) -> bytes | None:
+            self._reserve.give_what_a_write_needs()
             checkpointed = self._checkpoint_if_due(database) if is_marked else None
             with database:
                 database.execute("BEGIN IMMEDIATE")
@@ -109,12 +110,13 @@ class SqliteStore:
         """Other calls go in between."""
 
         def vacuum_some(database: sqlite3.Connection) -> bool:
+            self._reserve.give_what_a_write_needs()
             database.executescript(f"PRAGMA incremental_vacuum({_VACUUMED_AT_ONCE_PAGES})")
-            self._reserve.take_if_there_is_room()
             return bool(database.execute("PRAGMA freelist_count").fetchone()[0])
 
         while await self._run(vacuum_some):
             pass
+        await self._run(lambda _: self._reserve.take_what_is_spare())
 
     async def close(self) -> None:
         self._thread.submit(self._reserve.close)
@@ -144,7 +146,6 @@ class SqliteStore:
             self._disconnect()
             raise
         except (sqlite3.Error, OSError) as error:
-            self._reserve.give_up_if_needed()
             self._disconnect()
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
 
@@ -154,6 +155,7 @@ class SqliteStore:
         marked = self._mark.read_before_opening()
         if not self._files:
             create_for_folders_owner(self._path)
+        self._reserve.give_what_a_write_needs()
         self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)
         if not self._files:
             _require_integrity(self._connection, self._path)

@@ -4,10 +4,13 @@ import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 from tasuki.system.private_files import create_for_folders_owner
 
-RESERVE_BYTES = 12 << 20
+_MOST_BYTES = 12 << 20
+_LEFT_FREE_BYTES = 3 << 20
+"""Enough for one transaction, in the log and in the mark, and for the checkpoint before it."""
 
 
 class SqliteReserve:
@@ -15,25 +18,31 @@ class SqliteReserve:
         self.file = Path(f"{database}-reserve")
         self._is_ours = False
 
-    def take_if_there_is_room(self) -> None:
-        """As much again must stay free, or the next write would only have to give it up."""
+    def take_what_is_spare(self) -> None:
         with suppress(OSError):
-            if size_of(self.file) or shutil.disk_usage(self.file.parent).free < 2 * RESERVE_BYTES:
-                return
-            create_for_folders_owner(self.file)
-            with os.fdopen(os.open(self.file, os.O_WRONLY | os.O_NOFOLLOW), "wb") as file:
-                self._is_ours = True
-                os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
+            if (wanted_bytes := self._affordable_bytes()) > size_of(self.file):
+                create_for_folders_owner(self.file)
+                with self._opened() as file:
+                    self._is_ours = True
+                    os.posix_fallocate(file.fileno(), 0, wanted_bytes)
 
-    def give_up_if_needed(self) -> None:
+    def give_what_a_write_needs(self) -> None:
         with suppress(OSError):
-            if shutil.disk_usage(self.file.parent).free < RESERVE_BYTES:
-                self.file.unlink()
+            if (wanted_bytes := self._affordable_bytes()) < size_of(self.file):
+                with self._opened() as file:
+                    file.truncate(wanted_bytes)
 
     def close(self) -> None:
         if self._is_ours:
             with suppress(OSError):
                 self.file.unlink()
+
+    def _affordable_bytes(self) -> int:
+        spare_bytes = size_of(self.file) + shutil.disk_usage(self.file.parent).free - _LEFT_FREE_BYTES
+        return max(0, min(_MOST_BYTES, spare_bytes))
+
+    def _opened(self) -> BinaryIO:
+        return os.fdopen(os.open(self.file, os.O_WRONLY | os.O_NOFOLLOW), "wb")
 
 
 def size_of(file: Path) -> int:

@@ -15,6 +15,7 @@ from grpclib.exceptions import GRPCError, StreamTerminatedError
 
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.net.grpc_channel import CONNECTION_FAILURES, NodeChannel
+from tasuki.system.timeouts import within
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Inventory, InventoryQuery, NodeChange, Query
@@ -166,7 +167,7 @@ class NodeClient:
     async def answers(self, *, within_s: float) -> bool:
         """Say whether the node answers a question, and hang up. It makes no bid, so the primary stays."""
         with contextlib.closing(self._channel), contextlib.suppress(TasukiError, OSError):
-            await asyncio.wait_for(self.inventory(), within_s)
+            await within(self.inventory(), within_s)
             return True
         return False
 
