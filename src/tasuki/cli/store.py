@@ -122,6 +122,10 @@ def restore(
     only: Annotated[
         str | None, typer.Option(metavar="NAME", help="Only this deployment, while the others run on.")
     ] = None,
+    accept_loss: Annotated[
+        bool,
+        typer.Option("--accept-loss", help="With --only: give up cells that the backup has no place for."),
+    ] = False,
 ) -> None:
     """Replace the store's content with a backup, from either kind of store.
 
@@ -139,7 +143,7 @@ def restore(
 
     copy, blueprint = store.read_backup(file), _blueprint(state)
     if only is not None:
-        _restore_one(copy, only, state, asks=not yes, is_dry_run=dry_run)
+        _restore_one(copy, only, state, asks=not yes, is_dry_run=dry_run, accept_loss=accept_loss)
         return
     lost = recovery.losses(copy)
     if any(loss.vital for loss in lost):
@@ -184,7 +188,9 @@ def restore(
     typer.echo(f"Restored {_summary(copy)} from {file}.")
 
 
-def _restore_one(copy: "Backup", name: str, state: Path, *, asks: bool, is_dry_run: bool) -> None:
+def _restore_one(
+    copy: "Backup", name: str, state: Path, *, asks: bool, is_dry_run: bool, accept_loss: bool
+) -> None:
     """It is an edit like any other, which the leader makes and `rollout undo` takes back."""
     import msgspec
 
@@ -200,12 +206,12 @@ def _restore_one(copy: "Backup", name: str, state: Path, *, asks: bool, is_dry_r
     with Client.from_state(state) as client:
         present = [f"version {each.version}" for each in client.deployments() if each.name == name]
         instead = f"instead of its {present[0]} and its present rows" if present else "as a new deployment"
-        typer.echo(f"{name} gets the backup's version {parcel.remains.version} and rows, {instead}.")
+        typer.echo(f"{name} gets the backup's version {parcel.remains.version.number} and rows, {instead}.")
         if is_dry_run:
             return
         if asks:
             typer.confirm("Restore it?", abort=True)
-        send = partial(client.restore_from_backup, name, msgspec.json.encode(parcel))
+        send = partial(client.restore_from_backup, name, msgspec.json.encode(parcel), accept_loss=accept_loss)
         if not submit(Session(client, as_json=False), name, send, wait_s=None):
             raise typer.Exit(ExitCode.REFUSED)
 

@@ -222,10 +222,11 @@ class DeploymentCalls(Calls):
         """Forget a deleted deployment, so that its deletion can no longer be undone."""
         self._do("DELETE", "deleted", name)
 
-    def restore_from_backup(self, name: str, parcel: bytes) -> api.Acknowledgement:
-        return self._ask(
-            api.Acknowledgement, HttpRequest("PUT", api_path("restored", name), LONG_TIMEOUT_S, parcel)
-        )
+    def restore_from_backup(
+        self, name: str, parcel: bytes, *, accept_loss: bool = False
+    ) -> api.Acknowledgement:
+        path, query = api_path("restored", name), {"accept_loss": "true" if accept_loss else None}
+        return self._ask(api.Acknowledgement, HttpRequest("PUT", path, LONG_TIMEOUT_S, parcel, query))
 
     def keep_versions(self, name: str, count: int) -> None:
         content = msgspec.json.encode({"kept_versions": count})

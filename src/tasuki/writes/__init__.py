@@ -5,6 +5,7 @@ writer        the state machine: saves, feeds, answers and compaction, for all d
 deployment    one deployment's entries and revisions
 requests      a write as it is asked for, and as it is answered
 replaying     the entries that a log leaves of a base
+saved_logs    a log that is kept for a deleted deployment, or taken from a backup
 two_banks     the room in tables that hold two versions' rows
 sharded       a log as the switches of a sharded table need it
 versions      a write, applied to every version that still serves

@@ -24,6 +24,7 @@ from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import LogHead, StoredWrites, WriteReceipt
 from tasuki.writes.replaying import log_without, replay
 from tasuki.writes.requests import Repeatable, Write, WriteOutcome
+from tasuki.writes.saved_logs import SavedLog
 from tasuki.writes.two_banks import TwoBanks, shared_tables
 from tasuki.writes.versions import JointTransaction, VersionEntries
 
@@ -127,7 +128,7 @@ class DeploymentWrites:
         coming = {self._coming[0]} if self._coming else set()
         for lineage in (self.logs.keys() | self._opened.keys()) - lineages - coming:
             self._drop(lineage)
-        for origin in self.writes.keys() - set(map(log.origin_of, lineages)):
+        for origin in self.writes.keys() - set(map(log.origin_of, lineages | coming)):
             del self.writes[origin]
         if (origin := log.origin_of(releases[-1].build.lineage) if releases else 0) != self._latest_origin:
             self._latest_origin = origin
@@ -361,6 +362,15 @@ class DeploymentWrites:
         self._coming = lineage, schema
         return lineage
 
+    def saved_log(self, lineage: int) -> SavedLog:
+        return SavedLog(self.revision, self._log_of(lineage), self.writes.get(log.origin_of(lineage), 0))
+
+    def take_over(self, saved: SavedLog, version: int, schema: Schema) -> int:
+        """Return a lineage with a saved log, for a coming version. Writes must be held meanwhile."""
+        self.revision = max(self.revision, saved.revision)
+        self.writes[version] = saved.writes
+        return self._branch(version, schema, list(saved.records))
+
     def refuse_sessions(self) -> None:
         """Note that the coming version may leave its clones out, and so could not keep a session."""
         if self._coming:
@@ -373,6 +383,8 @@ class DeploymentWrites:
             self._coming_builds, self._two_banks = [], None
         if coming and coming[0] not in self._lineages_in_use:
             self._drop(coming[0])
+            if log.origin_of(coming[0]) not in map(log.origin_of, self._lineages_in_use):
+                self.writes.pop(log.origin_of(coming[0]), None)
 
     def _log_of(self, lineage: int) -> list[FeedRecord]:
         return [record for record in self._all_records(lineage) if record.changes]

@@ -1,6 +1,7 @@
 """Replays a log over a base to get the present entries, and removes changes from a log."""
 
 from collections.abc import Generator, Mapping
+from typing import TypeVar
 
 from tasuki.entries import Catalog, Contents, ItemChange, Space
 from tasuki.entries.items import WorkSlice, decode_changes, encode, has_sources
@@ -8,6 +9,18 @@ from tasuki.entries.rows import Items
 from tasuki.forwarding.feeds import FeedRecord
 
 _CHANGES_IN_A_STEP = 2000
+
+_Result = TypeVar("_Result")
+
+
+def finished(steps: Generator[None, None, _Result]) -> _Result:
+    """Take all steps at once, where no event loop waits."""
+    while True:
+        try:
+            next(steps)
+        except StopIteration as end:
+            result: _Result = end.value
+            return result
 
 
 def replay(

@@ -25,6 +25,7 @@ from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 from tasuki.writes.history import MOST_HISTORY_BYTES, Histories, is_fenced_off
 from tasuki.writes.log import WriteLog
 from tasuki.writes.requests import Repeatable, WriteOutcome
+from tasuki.writes.saved_logs import ledger_values
 from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0
@@ -120,6 +121,8 @@ class Writer:
         self._deployments = {
             name: DeploymentWrites(name, each, self._keys_in_use) for name, each in log.load(stored).items()
         }
+        self._expected: dict[str, log.StoredWrites] = {}
+        """The writes of the deployments that are being brought back, and are not acknowledged yet."""
         self.is_behind = False
         self._history_s = history_s
         self._situation = situation
@@ -227,6 +230,19 @@ class Writer:
 
     # Events
 
+    def expect(self, deployment: str, stored: log.StoredWrites) -> dict[str, bytes]:
+        """Have a deployment begin with these writes. Return what must be stored before it is acknowledged.
+
+        A later leader deletes the writes of any deployment that it does not know.
+        """
+        self._expected[deployment] = stored
+        return ledger_values(deployment, stored)
+
+    def stop_expecting(self, deployment: str) -> None:
+        """Delete an expected deployment's writes, unless it has been acknowledged."""
+        if stored := self._expected.pop(deployment, None):
+            self._to_delete.update(dict.fromkeys(ledger_values(deployment, stored)))
+
     def follow(self, situation: Situation) -> None:
         """Take in the state and the reports. Call it before any node hears of that state, and often."""
         self._situation, state = situation, situation.state
@@ -297,7 +313,8 @@ class Writer:
             if plan is None:
                 continue
             if name not in self._deployments:
-                self._deployments[name] = DeploymentWrites(name, log.StoredWrites(), self._keys_in_use)
+                stored = self._expected.pop(name, None) or log.StoredWrites()
+                self._deployments[name] = DeploymentWrites(name, stored, self._keys_in_use)
             writes = self._deployments[name]
             if plan != earlier.get(name):
                 writes.follow(situation, plan.deployment, list(plan.generations))

@@ -56,7 +56,7 @@ def delete(
     if expires_s:
         fate = f". `tasuki undelete {name}` brings it back until {moment(expires_s)}"
     elif not purge:
-        fate += ", since the store is too full to keep it, or its rows are damaged"
+        fate += ", since the store is too full to keep it"
     session.say({"name": name, "deleted": True, "expires_s": expires_s}, f"{name} is deleted{fate}.")
 
 

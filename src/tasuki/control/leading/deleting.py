@@ -1,8 +1,8 @@
 """Deletes a deployment, and keeps for a day what brings it back.
 
-The invariant: **the commit that deletes a deployment also names its latest version's document, and every
-write that was answered.** Writes wait from before the rows are read until that commit. Edits do not wait, so
-the commit checks that the version is still the one that was read, and otherwise the deletion begins again.
+The invariant: **the commit that deletes a deployment also keeps its records, and every write that was
+answered.** Writes wait from before the log is read until that commit. Edits do not wait, so the commit checks
+that the version to keep is still the one whose log was read, and otherwise the deletion begins again.
 """
 
 import asyncio
@@ -10,14 +10,13 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from tasuki.control.leading.files import Files
 from tasuki.control.leading.leader import Leader
 from tasuki.control.persistence.store_room import require_room, room_for_deleted_bytes
 from tasuki.entries.items import encode
-from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableError
-from tasuki.rollout import Deployment, Requester, Situation, State, intent, version_key
-from tasuki.rollout.intent import trash
-from tasuki.rollout.model.deployment_records import Deleted, Remains
+from tasuki.errors import QuotaError, UnavailableError
+from tasuki.rollout import Deployment, Release, Requester, Situation, State, intent
+from tasuki.rollout.intent import comebacks, trash
+from tasuki.rollout.model.deletion_records import Deleted
 from tasuki.rollout.model.inheritance import InheritanceChangedError
 from tasuki.values.digests import digest
 
@@ -30,61 +29,44 @@ async def delete(leader: Leader, name: str, caller: Requester, change: Change) -
     while deployment := leader.state.named(name):
         async with leader.entries.being_deleted(deployment):
             with contextlib.suppress(InheritanceChangedError):
-                rows = await _rows_to_keep(leader, deployment, caller.tenant)
-                async with leader.blobs.holding({digest(rows): rows} if rows else {}):
-                    await change(partial(_delete, leader, deployment, rows, caller.name))
+                release = _release_to_keep(leader.state, deployment)
+                log = encode(leader.entries.saved_log(deployment, release))
+                blobs = {digest(log): log} if _has_room(leader, deployment, len(log)) else {}
+                async with leader.blobs.holding(blobs):
+                    await change(
+                        partial(_delete, leader, deployment, release, next(iter(blobs), None), caller)
+                    )
                 return
     await change(lambda now: intent.delete(now, name, caller.name))
 
 
-def remains_of(state: State, deployment: Deployment, written_rows: bytes) -> Remains:
-    latest = state.versions[version_key(deployment.id, deployment.version)]
-    return Remains(
-        latest.number,
-        latest.document,
-        latest.row_texts,
-        digest(written_rows) if written_rows else "",
-        state.strings.get(deployment.id, {}),
-        state.string_types.get(deployment.id, {}),
-        deployment.kept_versions,
-    )
+def _release_to_keep(state: State, deployment: Deployment) -> Release:
+    if (present := state.named(deployment.name)) is None or present.id != deployment.id:
+        raise InheritanceChangedError(f"{deployment.name} was deleted meanwhile.")
+    return comebacks.release_to_keep(state, present)
 
 
-async def _rows_to_keep(leader: Leader, deployment: Deployment, tenant: str | None) -> bytes | None:
-    """A deletion must free a full store, and end a damaged deployment. It then keeps nothing."""
+def _has_room(leader: Leader, deployment: Deployment, size_bytes: int) -> bool:
+    """A deletion must free a full store, so it then keeps nothing."""
     try:
-        rows = await _written_rows(leader, deployment, tenant)
-    except (InputError, NotFoundError):
-        return None
-    try:
-        require_room(leader.term, deployment.tenant or None, len(rows))
+        require_room(leader.term, deployment.tenant or None, size_bytes)
     except QuotaError:
-        return None
-    return rows
+        return False
+    return True
 
 
-async def _written_rows(leader: Leader, deployment: Deployment, tenant: str | None) -> bytes:
-    latest = leader.state.versions.get(version_key(deployment.id, deployment.version))
-    if latest is None or leader.entries.has_only_its_file(deployment, latest.number):
-        return b""
-    file = await Files(leader, deployment, tenant).given_by(
-        *await leader.blobs.get_with_texts(latest.document)
-    )
-    return encode(await leader.entries.written_rows(deployment, file))
-
-
-def _delete(leader: Leader, read: Deployment, rows: bytes | None, author: str, now: Situation) -> State:
-    deployment = intent.find(now.state, read.name)
-    if (deployment.id, deployment.version) != (read.id, read.version):
-        raise InheritanceChangedError(f"{read.name} has changed meanwhile.")
-    state = intent.delete(now, read.name, author)
-    if trash.is_being_brought_back(state, deployment):  # It may lack rows that the earlier deletion has.
-        return state
-    trash.forget(state, read.name)
-    if rows is not None:
-        remains = remains_of(now.state, deployment, rows)
-        deleted = Deleted(read.tenant, author, now.now_s, remains, leader.term.stored_bytes(remains.blobs))
-        trash.put(state, read.name, deleted, most_bytes=room_for_deleted_bytes(leader.term))
+def _delete(
+    leader: Leader, deployment: Deployment, read: Release, log: str | None, caller: Requester, now: Situation
+) -> State:
+    name = deployment.name
+    if _release_to_keep(now.state, deployment).version != read.version:
+        raise InheritanceChangedError(f"{name} has changed meanwhile.")
+    state = intent.delete(now, name, caller.name)
+    trash.forget(state, name)
+    if log and (remains := comebacks.remains_of(now.state, intent.find(now.state, name), log)):
+        size_bytes = leader.term.stored_bytes(remains.blobs)
+        deleted = Deleted(deployment.tenant, caller.name, now.now_s, remains, size_bytes)
+        trash.put(state, name, deleted, most_bytes=room_for_deleted_bytes(leader.term))
     return state
 
 

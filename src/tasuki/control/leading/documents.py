@@ -41,7 +41,8 @@ class EditDocument:
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong. Before any of that, `trial` is
     shown the document, with its `merged_rows` if it keeps entries. Any result but None is the answer.
-    A worker may have a `head_start` on compiling it.
+    A worker may have a `head_start` on compiling it. One that is brought back has `restored_presets`, as an
+    `Inheritance` has for an undo.
     """
 
     body: bytes
@@ -55,6 +56,7 @@ class EditDocument:
     revise: "Callable[[EditDocument, Compiled], Awaitable[EditDocument | None]] | None" = None
     trial: "Callable[[EditDocument], Awaitable[object]] | None" = None
     head_start: HeadStart | None = None
+    restored_presets: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,6 +113,10 @@ class Documents:
         if document and document.request.digest != job.document:
             document = None  # A request that makes room has other deployments split too.
         is_submitted = document is not None
+        if document and document.restored_presets is not None:
+            job = replace(
+                job, inheritance=replace(job.inheritance, restored_presets=document.restored_presets)
+            )
         with self.blobs.reading(self.state()):
             earlier = {}
             for digest in blobs_needed(job):

@@ -247,6 +247,8 @@ class Merging:
 
     @property
     def _mode(self) -> Mode:
+        if self.submission.comeback:
+            return Mode.REPLACE
         return _MODES[self.document.request.keep_entries] if self.submission.restores is None else Mode.UNDO
 
     @property
@@ -461,9 +463,8 @@ class Merging:
 
         if await backups_in(self._set_aside_after(self._origin, through=self.known.version)):
             raise ConflictError(
-                f"A restore of {self.known.name} from a backup is not live yet, and has written to the"
-                " version that serves. If it was cut short, run it again. Once the rollout is resumed and it"
-                " is live, it can be undone."
+                f"A restore of {self.known.name} from a backup is not live yet. Once the rollout is resumed"
+                " and it is live, it can be undone."
             )
         return await backups_in(undone)
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+from tasuki.control.leading.comebacks import SavedEntries
 from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.merging import MergeOutcome, Merging
@@ -25,7 +26,8 @@ async def submit(
     leader: Leader, submission: Submission, document: EditDocument, *, of: str | None
 ) -> Submitted:
     """Return a `Receipt` or a `Refusal`. With `of`, only the deployment that has that id may be edited."""
-    submission = replace(submission, of=of, keeps_entries=bool(document.request.keep_entries))
+    keeps_entries = bool(document.request.keep_entries and not submission.comeback)
+    submission = replace(submission, of=of, keeps_entries=keeps_entries)
     return await leader.in_edit_turn(submission.name, _Request(leader, submission, document, dry=False).run)
 
 
@@ -58,18 +60,24 @@ class _Request:
         self._free_writes()
         self._merged, self._edited = None, None if self.dry else job.known
         merged: MergeOutcome | Refusal = MergeOutcome(self.document, job.submitted.entries)
-        if job.known:
-            merging = Merging(
-                self.leader, job.known, self.submission, self.document, job.inheritance, self.dry
-            )
+        comeback = self.submission.comeback
+        if known := job.known:
+            if comeback:  # The saved entries are stored under the names in its own document.
+                known = replace(known, kept_names=self.document.request.kept_names)
+            merging = Merging(self.leader, known, self.submission, self.document, job.inheritance, self.dry)
             merged = await merging.run()
         if isinstance(merged, Refusal):
             return merged, self.document
+        if comeback:
+            merged = await SavedEntries(self.leader, self.submission, comeback.remains, known).put_into(
+                merged
+            )
         self._merged, document = merged, merged.document
         verdict = await self.document.trial(document) if self.document.trial else None
         return Prepared(document.request.digest, merged.change) if verdict is None else verdict, document
 
     def _free_writes(self) -> None:
+        self.leader.entries.drop_unnamed_first_log(self.submission.fresh_id)
         if self._edited:
             self.leader.entries.end_admission(self._edited)
             self.leader.entries.release_writes(self._edited)

@@ -30,7 +30,7 @@ from tasuki.entries import (
     read_write,
 )
 from tasuki.entries.drift import Drift
-from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.runs import Checked, UpdateRun, count_updates
@@ -56,6 +56,7 @@ from tasuki.writes import (
     writer,
 )
 from tasuki.writes.rates import ByteRates
+from tasuki.writes.saved_logs import SavedLog
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
@@ -469,10 +470,28 @@ class LiveEntries:
         finally:
             self._deletions.remove(deployment.id)
 
-    async def written_rows(self, deployment: Deployment, file: Catalog) -> SetAside:
-        """Return all that the latest version's entries differ by from a file."""
-        async with self._opened(deployment) as writes:
-            return await in_steps(writes.writes_to(writes.latest.version, file))
+    def saved_log(self, deployment: Deployment, release: Release) -> SavedLog:
+        """Return a release's log, with every write that has been decided."""
+        return self._writer.deployment(deployment.id).saved_log(release.build.lineage)
+
+    async def take_over_log(self, deployment: Deployment, saved: SavedLog, schema: Schema) -> int:
+        """Store a log for the next version, and return its lineage. The caller holds writes."""
+        async with self._turn(deployment):
+            writes = self._writer.deployment(deployment.id)
+            lineage = writes.take_over(saved, deployment.highest_version + 1, schema)
+        await self._writing.wait(writes, live=0)
+        return lineage
+
+    async def store_first_log(self, deployment: str, saved: SavedLog) -> int:
+        """Store a log for the first version of a deployment that is yet to be, and return its lineage."""
+        lineage, stored = saved.as_first_version()
+        await self._term.commit_in_stages(self._writer.expect(deployment, stored))
+        return lineage
+
+    def drop_unnamed_first_log(self, deployment: str) -> None:
+        """Call this once the first version is acknowledged, or never will be."""
+        self._writer.stop_expecting(deployment)
+        self._writing.wake()
 
     def give_up_claim(self, deployment: str, claim: str) -> None:
         if self._claims.get(deployment) == claim:

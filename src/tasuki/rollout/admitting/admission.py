@@ -172,7 +172,8 @@ class Admission:
         if not isinstance(outcome, Prepared):
             return outcome
         if outcome.document != submission.document:
-            submission = replace(submission, document=outcome.document, as_submitted=submission.document)
+            submitted = submission.as_submitted or submission.document
+            submission = replace(submission, document=outcome.document, as_submitted=submitted)
         return replace(submission, entries=outcome.entries)
 
     # Fitting
@@ -224,7 +225,7 @@ class Admission:
         if earlier is None or earlier.version != edit.version:
             return edit, SearchLog()
         is_a_repeat_of_a_first = edit.version == 1 and earlier.document == edit.document
-        if is_a_repeat_of_a_first:
+        if is_a_repeat_of_a_first and not edit.comeback:  # A comeback's log is stored under its own id.
             edit = replace(edit, deployment=earlier.deployment)
         return edit, earlier.searches_for_a_repeat(situation)
 

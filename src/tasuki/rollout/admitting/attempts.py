@@ -128,7 +128,7 @@ def _acknowledge(
     edit: intent.Edit, build: Build, situation: Situation, placement: Placement
 ) -> State | Refusal:
     """Store a version. Rights and quota are checked again, since they may have changed meanwhile."""
-    owner = owner_of_author(edit.author)
+    owner = edit.tenant if edit.rights else owner_of_author(edit.author)
     if edit.rights and (rights := situation.state.tenants.get(owner)):
         tenancy.check_rights(rights, build.chain.service)
         tenancy.check_quota(situation.state, owner, rights, edit.name, set())

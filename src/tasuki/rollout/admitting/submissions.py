@@ -10,6 +10,7 @@ from tasuki.place import (
 from tasuki.rollout import intent
 from tasuki.rollout.admitting.making_room import MoveForRoom
 from tasuki.rollout.intent import tenancy
+from tasuki.rollout.model.deletion_records import Comeback
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
 from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.inheritance import Inheritance
@@ -78,6 +79,8 @@ class Submission:
     """The id of the only deployment that it may edit, if its document was made from that deployment's."""
     keeps_entries: bool = False
     """Whether its document asks for the present entries. A deletion meanwhile then comes before it."""
+    comeback: Comeback | None = None
+    """What it brings back, in place of any present entries."""
 
     def own_deployment(self, state: State) -> Deployment | None:
         """Return the named deployment, unless it is another tenant's."""
@@ -111,6 +114,7 @@ class Submission:
             inheritance=self.inheritance,
             read_s=situation.now_s,
             rights=caller.rights,
+            comeback=self.comeback,
         )
 
     def subject(self, edit: intent.Edit) -> "Subject":

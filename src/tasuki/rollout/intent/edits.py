@@ -7,6 +7,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement
 from tasuki.rollout.counts.counters import carry_set_counts_over
+from tasuki.rollout.intent import comebacks
 from tasuki.rollout.intent.deployments import pause
 from tasuki.rollout.intent.growth import reserve_faults
 from tasuki.rollout.intent.pins import pin_faults
@@ -14,6 +15,7 @@ from tasuki.rollout.intent.ports import check_ports
 from tasuki.rollout.intent.receipts import KEPT_RECEIPTS, forget_receipts, receipt_key
 from tasuki.rollout.intent.releases import retarget
 from tasuki.rollout.intent.tenancy import tenant_of
+from tasuki.rollout.model.deletion_records import Comeback
 from tasuki.rollout.model.deployment_records import (
     Build,
     Deployment,
@@ -65,6 +67,7 @@ class Edit:
     inheritance: Inheritance | None = None
     rejects: bool = False
     guard: GuardRecord | None = None
+    comeback: Comeback | None = None
 
     @property
     def request(self) -> str:
@@ -80,7 +83,7 @@ class Edit:
             serial,
             self.restores,
             *counts,
-            release.warnings_on_acknowledgement,
+            release.warnings_on_acknowledgement + (self.comeback.warnings if self.comeback else ()),
             self.copy,
         )
 
@@ -119,6 +122,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         situation.update_deployment(deployment, committed_epoch=build.counter_epoch)
     elif build.counter_epoch < deployment.committed_epoch:  # An undo has called the clearing off.
         situation.update_deployment(deployment, committed_epoch=0)
+    if edit.comeback:
+        comebacks.complete(situation, state.deployments[deployment.id], edit.comeback, edit.author)
     _remember(
         situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
     )

@@ -46,16 +46,14 @@ def earlier(state: State, keyed: Keyed | None) -> CarriedOut | None:
     return found
 
 
-def remember(
-    given: State, keyed: Keyed | None, *, token_sha256: str = "", token_salt: str = "", restored_rows: int = 0
-) -> State:
+def remember(given: State, keyed: Keyed | None, *, token_sha256: str = "", token_salt: str = "") -> State:
     """Return the state with a record that this request has been carried out."""
     if keyed is None:
         return given
     state = given.draft()
     records = state.carried_out
     records[keyed.key] = CarriedOut(
-        keyed.author, keyed.request, state.next_serial(), token_sha256, token_salt, restored_rows
+        keyed.author, keyed.request, state.next_serial(), token_sha256, token_salt
     )
     if len(records) > KEPT_KEYS:
         oldest_first = sorted(records, key=lambda key: records[key].serial)

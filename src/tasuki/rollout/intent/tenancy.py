@@ -74,6 +74,14 @@ def check_rights(tenant: Tenant, service: Service) -> None:
             raise ForbiddenError(f"Port {port.port} has VNI {port.vni}, and yours are {allowed}.")
 
 
+def require_no_tenants_vnis(state: State, service: Service) -> None:
+    """Raise if a removed tenant's service has a port on a VNI that has since been given to another."""
+    for port in service.host_ports:
+        for name, tenant in state.tenants.items():
+            if any(first <= port.vni <= last for first, last in tenant.vni_ranges):
+                raise ConflictError(f"Port {port.port} has VNI {port.vni}, which belongs to {name} by now.")
+
+
 def check_quota(state: State, tenant: str, rights: Tenant, name: str, coming: set[str]) -> None:
     held, most = coming.union(d.name for d in deployments_of(state, tenant)), rights.most_deployments
     if name not in held and len(held) >= most:

@@ -1,7 +1,7 @@
 """Deleted deployments that can still be brought back, by name. Only a name's latest deletion is kept."""
 
 from tasuki.errors import NotFoundError
-from tasuki.rollout.model.deployment_records import Deleted, Deployment
+from tasuki.rollout.model.deletion_records import Deleted
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
@@ -39,11 +39,6 @@ def put(draft: State, name: str, deleted: Deleted, *, most_bytes: int) -> None:
 def forget(draft: State, name: str) -> None:
     if name in draft.trash:
         del draft.trash[name]
-
-
-def is_being_brought_back(state: State, deployment: Deployment) -> bool:
-    """Say whether it is what an undo that was cut short leaves: paused, and never served."""
-    return deployment.name in state.trash and deployment.paused and deployment.serving is None
 
 
 def purge(given: Situation, tenant: str | None, name: str, author: str) -> State:

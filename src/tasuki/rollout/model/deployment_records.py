@@ -167,8 +167,6 @@ class CarriedOut:
     serial: int
     token_sha256: str = ""
     token_salt: str = ""
-    restored_rows: int = 0
-    """How many it wrote, if it brought a deployment back."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -377,7 +375,7 @@ class Deployment:
     """No version that a restore has taken back had a higher number. Later versions skip those numbers."""
     kept_versions: int = KEPT_VERSIONS
     is_paused_by_an_edit: bool = False
-    """Whether its pause came with a restore or a saved config, and nobody has asked for it since."""
+    """Whether its pause came with a saved config, and nobody has asked for it since."""
 
     @property
     def highest_version(self) -> int:
@@ -401,34 +399,3 @@ class Deployment:
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)
-
-
-@dataclass(frozen=True, slots=True)
-class Remains:
-    """What brings a deployment back. `document`, `row_texts` and `written_rows` name blobs.
-
-    `written_rows` is a `SetAside` with all that the entries differed by from the document's, or is empty.
-    """
-
-    version: int
-    document: str
-    row_texts: tuple[str, ...] = ()
-    written_rows: str = ""
-    strings: Mapping[str, Mapping[bytes, int]] = field(default_factory=dict)
-    string_types: Mapping[str, str] = field(default_factory=dict)
-    kept_versions: int = KEPT_VERSIONS
-
-    @property
-    def blobs(self) -> set[str]:
-        return {self.document, *self.row_texts, self.written_rows} - {""}
-
-
-@dataclass(frozen=True, slots=True)
-class Deleted:
-    """A deletion that can still be undone: see `intent/trash.py`."""
-
-    tenant: str
-    author: str
-    deleted_s: float
-    remains: Remains
-    stored_bytes: int

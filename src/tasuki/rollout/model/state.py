@@ -9,9 +9,9 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Pipeline, Snapshot
 from tasuki.forwarding.node import QueueSummary
 from tasuki.rollout.model.count_records import Checkpoint, StoredQueue, Tallies, Totals
+from tasuki.rollout.model.deletion_records import Deleted
 from tasuki.rollout.model.deployment_records import (
     CarriedOut,
-    Deleted,
     Deployment,
     ExplicitRoutes,
     Receipt,

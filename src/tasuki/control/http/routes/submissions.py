@@ -83,7 +83,7 @@ async def put_deployment(
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
     body = await sent_deployment(request)
     guard = None if undo_if_drops is None else GuardRecord(undo_if_drops, undo_if_traffic_falls, watch_s)
-    acknowledgement = _answer_to_a_copy(context, name, idempotency_key) or await submit_version(
+    acknowledgement = answer_to_a_copy(context, name, idempotency_key) or await submit_version(
         context, name, body, idempotency_key, base_version, message=message, rows_of=rows_of, guard=guard
     )
     response.status_code = 201 if acknowledgement.version == 1 else 200
@@ -100,7 +100,7 @@ async def restore_version(
     reject: Annotated[bool, Query(description="Mark the latest version as bad, as a guard does.")] = False,
 ) -> api.Acknowledgement:
     """Submit an earlier version again, under a new number."""
-    if acknowledgement := _answer_to_a_copy(context, name, idempotency_key):
+    if acknowledgement := answer_to_a_copy(context, name, idempotency_key):
         return acknowledgement
     deployment = context.find(name)
     version = context.state.versions.get(version_key(deployment.id, number))
@@ -173,7 +173,7 @@ async def _plan(
 ) -> api.Plan:
     """Plan a version as if the `earlier` ones were live, and add it to `earlier` if it fits."""
     leader, situation, tenant = context.leader, context.situation, context.tenant
-    wanted, document = await _read(context, name, body, is_sent=True, rows_of=rows_of)
+    wanted, document = await read_document(context, name, body, is_sent=True, rows_of=rows_of)
     wanted, known = replace(wanted, after=tuple(earlier)), context.state.named(wanted.name)
     if sampling and known and known.serving is not None and tenant in (None, known.tenant):
         replaying = partial(inspection.replay, leader, known, sampling, tenant)
@@ -226,7 +226,7 @@ async def explain_document(name: Name, request: Request, context: Context) -> ap
 
     Its tests are not run, and nothing changes.
     """
-    wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
+    wanted, document = await read_document(context, name, await sent_deployment(request), is_sent=True)
     proposal = await _unless_refused(
         context, replace(wanted, accepts_loss=True), replace(document, trial=None)
     )
@@ -250,7 +250,7 @@ async def trace_document(
     It uses the entries and registers that the deployment would start from. Nothing changes.
     """
     packet = api.TraceRequest(port=port, frame=frames.from_hex(frame).hex())
-    wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
+    wanted, document = await read_document(context, name, await sent_deployment(request), is_sent=True)
     known = wanted.own_deployment(context.leader.state)
 
     async def stop_before_splitting(with_entries: EditDocument) -> EditDocument:
@@ -263,7 +263,7 @@ async def trace_document(
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
     """Raise what committing this body with cleared arrays would raise, and change nothing."""
-    wanted, document = await _read(context, name, body, is_sent=False)
+    wanted, document = await read_document(context, name, body, is_sent=False)
     await _unless_refused(context, replace(wanted, clears_arrays=True), document)
 
 
@@ -276,7 +276,7 @@ async def _unless_refused(context: RequestContext, wanted: Submission, document:
     return outcome
 
 
-async def _read(
+async def read_document(
     context: RequestContext, name: str, body: Body, *, is_sent: bool, rows_of: int | None = None
 ) -> tuple[Submission, EditDocument]:
     """Parse a document, and check the addresses in it. All other checks are the reconciler's.
@@ -322,7 +322,7 @@ def _receipt(context: RequestContext, full_name: str, key: str | None) -> Receip
     return context.leader.state.receipts.get(intent.receipt_key(full_name, own_key)) if own_key else None
 
 
-def _answer_to_a_copy(context: RequestContext, name: str, key: str | None) -> api.Acknowledgement | None:
+def answer_to_a_copy(context: RequestContext, name: str, key: str | None) -> api.Acknowledgement | None:
     """Return what this very request was answered before. It might not pass the checks of today."""
     receipt = _receipt(context, context.full_name(name), key)
     is_a_copy = receipt and context.keyed and receipt.copy == context.keyed.request
@@ -381,21 +381,17 @@ async def submit_version(
     has_a_file: bool = True,
     amends: bool = False,
     rows_of: int | None = None,
-    was_stored: bool = False,
     guard: GuardRecord | None = None,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 
     If the body was made from a deployment's own, `of` is that deployment's id, and `sent` may be the digest
-    of what the caller sent instead. A body that `was_stored` is of a deployment that may be gone.
+    of what the caller sent instead.
     """
     with context.leader.reading_an_edit(context.full_name(name)):
-        wanted, document = await _read(
-            context, name, body, is_sent=of is None and not was_stored, rows_of=rows_of
-        )
+        wanted, document = await read_document(context, name, body, is_sent=of is None, rows_of=rows_of)
         if guard:
             wanted, document = await _guarded(context, wanted, document, guard)
-    caller = context.caller
     wanted = replace(
         wanted,
         idempotency_key=scoped_key(context, key),
@@ -411,6 +407,14 @@ async def submit_version(
         amends=amends,
         accepts_loss=wanted.accepts_loss or amends,
     )
+    return await acknowledge(context, wanted, document, of=of)
+
+
+async def acknowledge(
+    context: RequestContext, wanted: Submission, document: EditDocument, *, of: str | None = None
+) -> api.Acknowledgement:
+    """Submit a version that has been read, and return once it is durable. A refusal is raised."""
+    caller = context.caller
     context.server.undecided_since_s.append(since_s := wanted.arrived_s or context.arrived_s)
     try:
         outcome = (await submit(context.leader, wanted, document, of=of)).outcome
