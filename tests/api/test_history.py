@@ -16,15 +16,17 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from tasuki import api
 from tasuki.client import Client
 from tasuki.control.leading.parcels import Parcel, parcel_of
-from tasuki.errors import ConflictError, InputError, NotFoundError
+from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError
 from tasuki.inputs.sources import read_sources
 from tasuki.p4c import has_p4c
 from tasuki.place import Network
 from tasuki.rollout import Situation, State
 from tasuki.rollout.intent import trash
-from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Deleted, Remains
+from tasuki.rollout.model.deletion_records import Deleted, Remains
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Deployment, Version
 from tasuki.rollout.view.observed import Observed
 from tasuki.store import read_backup
 from tests.api.test_entries import LAST, chain, row
@@ -146,22 +148,36 @@ def test_an_undo_that_a_leaders_death_cuts_short_serves_only_once_it_has_all_row
             undoing = pool.submit(undoer.undelete, "app")
             while not (undoing.done() or client.deployments()):
                 pass
+            client.write("app", insert=[answered := row("step0", 99, 5)])
             rig.cluster.signal(signal.SIGKILL, leader)
             client.wait_until_live("app", undoing.result().version)
+        client.write("app", delete=[answered])
         assert (rows(client), client.deleted()) == (before, [])
-        assert [each.has_served for each in client.versions("app")][:-1] in ([], [False])
+        assert numbers(client) == [1]
 
 
-def test_a_deletion_stays_undoable_while_its_name_or_its_vni_is_taken(app):
+def test_a_deletion_stays_undoable_while_its_name_or_its_vni_is_taken(app, command, tmp_path):
+    def has_a_log_in_the_store() -> bool:
+        command(f"store backup {tmp_path / 'backup'}")
+        return any(":record:" in key for key in read_backup(tmp_path / "backup").values)
+
     app.client.write("app", insert=[row(LAST, 101, 1)])
     app.client.delete("app")
     app.rig.deploy("squatter", app.vni)
     with pytest.raises(InputError, match="in use"):
         app.client.undelete("app")
+    eventually(lambda: not has_a_log_in_the_store())
     app.client.delete("squatter")
     http, key = app.rig.http(), {"Idempotency-Key": "back"}
-    answers = [http.post("/v1/deleted/app/restore", headers=key).json() for _ in range(2)]
-    assert [(each["version"], each["restored_rows"]) for each in answers] == [(1, 1), (1, 1)]
+    answer = http.post("/v1/deleted/app/restore", headers=key).json()
+    assert (answer["version"], answer["restored_rows"]) == (1, 1)
+    app.edit(mark=8)
+    assert http.post("/v1/deleted/app/restore", headers=key).json() == answer
+    app.client.delete("app")
+    assert (http.post("/v1/deleted/app/restore", headers=key).json(), app.client.deployments()) == (
+        answer,
+        [],
+    )
     app.rig.deploy("squatter", app.rig.vni())
     with pytest.raises(ConflictError, match="Another deployment"):
         app.client.undelete("squatter")
@@ -200,9 +216,9 @@ def test_on_a_terminal_delete_asks_first(app):
 
 
 def test_the_trash_is_bounded_for_each_owner_and_emptied_after_a_day():
-    state = State()
+    state, remains = State(), Remains(Deployment("", "", "", 1, None), Version("", 1, "", "", 0, 0.0))
     for at_s, name in enumerate(("other.a", "acme.a", "acme.b", "acme.c")):
-        trash.put(state, name, Deleted(name[:-2], "", at_s, Remains(1, "document"), 40), most_bytes=100)
+        trash.put(state, name, Deleted(name[:-2], "", at_s, remains, 40), most_bytes=100)
     assert list(state.trash) == ["other.a", "acme.b", "acme.c"]
     later = Situation(Network(FABRIC), state, Observed(), trash.KEPT_FOR_S + 2.5)
     assert list(trash.visible(later, None)) == list(trash.without_expired(later).trash) == ["acme.c"]
@@ -331,8 +347,8 @@ def test_a_restore_leaves_a_pause_that_was_asked_for(app, command, tmp_path):
     client.wait_until_live("app", 5)
 
 
-def cut_a_restore_short(app, command, tmp_path) -> Path:
-    """Send a backup's 70 rows with a program that has room for fewer. Return that backup."""
+def test_a_restore_whose_rows_do_not_fit_changes_nothing(app, command, tmp_path):
+    """Its 70 rows are sent with a version that has room for fewer."""
 
     def parcel_in(backup: Path) -> Parcel:
         command(f"store backup {backup}")
@@ -343,33 +359,38 @@ def cut_a_restore_short(app, command, tmp_path) -> Path:
     app.client.write("app", insert=[row(LAST, key, 1) for key in keys])
     whole = parcel_in(backup := tmp_path / "backup")
     app.client.write("app", delete=[row(LAST, key) for key in keys])
-    remains, blobs = replace(whole.remains, document=small.remains.document), {**small.blobs, **whole.blobs}
+    remains, blobs = replace(small.remains, log=whole.remains.log), {**small.blobs, **whole.blobs}
     mixed = Parcel(remains, {each: blobs[each] for each in remains.blobs})
-    with pytest.raises(ConflictError, match="cannot be written again"):
+    with pytest.raises(InputError, match="do not fit"):
         app.client.restore_from_backup("app", msgspec.json.encode(mixed))
-    assert app.client.deployment("app").state == "paused"
-    return backup
+    assert (app.client.deployment("app").state, numbers(app.client), written(app.client)) == (
+        "live",
+        [1, 2],
+        {},
+    )
+
+    command(f"store restore {backup} --only app --yes")
+    app.client.wait_until_live("app", 3)
+    assert len(written(app.client)) == 70
+    app.client.wait_until_live("app", app.client.restore("app", 2).version)
+    assert written(app.client) == {}
 
 
-def test_a_restore_that_was_cut_short_cannot_be_undone_until_its_repeat_has_finished_it(
-    app, command, tmp_path
-):
-    client, backup = app.client, cut_a_restore_short(app, command, tmp_path)
-    with pytest.raises(ConflictError, match="not live yet"):
-        client.restore("app", 2)
-
-    assert "stays paused" not in command(f"store restore {backup} --only app --yes")
-    client.wait_until_live("app", 4)
-    assert len(written(client)) == 70
-    client.wait_until_live("app", client.restore("app", 2).version)
-    assert len(written(client)) == 0
-
-
-def test_a_pause_that_is_asked_for_after_a_restore_was_cut_short_outlasts_its_repeat(app, command, tmp_path):
-    backup = cut_a_restore_short(app, command, tmp_path)
-    command("rollout pause app")
-    assert "stays paused" in command(f"store restore {backup} --only app --yes")
-    assert (app.client.deployment("app").state, len(written(app.client))) == ("paused", 70)
+def test_what_the_operator_brings_back_must_be_within_its_tenants_rights(rig, command, tmp_path):
+    restoring = f"store restore {tmp_path / 'backup'} --only acme.app --yes"
+    with Client(rig.cluster.api, rig.add_tenant("acme", vni := rig.vni())) as acme:
+        acme.apply("app", body(vni))
+        command(f"store backup {tmp_path / 'backup'}")
+        acme.delete("app")
+    other_vni = rig.vni()
+    rig.client.change_tenant("acme", api.TenantRequest(vnis=[api.VniRange(first=other_vni, last=other_vni)]))
+    with pytest.raises(ForbiddenError, match="rights of acme"):
+        rig.client.undelete("acme.app")
+    assert "rights of acme" in command(restoring, exits=1)
+    rig.client.remove_tenant("acme")
+    rig.add_tenant("beta", vni)
+    assert "belongs to beta" in command(restoring, exits=1)
+    assert rig.client.deployments() == []
 
 
 @pytest.mark.parametrize("wrong", [{}, {"remains": {"version": 1, "document": "0"}, "blobs": {"0": ""}}])

@@ -1,16 +1,18 @@
-"""All that a controller has written comes back with a deleted deployment."""
+"""A deployment comes back as it was: after its deletion, and from a backup even if it still exists."""
 
 import pytest
 from finsy.proto import p4r
 
+from tasuki.errors import ConflictError
+from tests.cluster.test_up import tasuki
+from tests.p4runtime import test_language
 from tests.p4runtime.test_externs import row
-from tests.p4runtime.test_keeping import instances, rates
-from tests.p4runtime.test_language import route, routes
-from tests.p4runtime.test_merging import write_a_group
+from tests.p4runtime.test_keeping import instances, met, rates, submit, write
+from tests.p4runtime.test_merging import PLAIN, reconcile, write_a_group
 from tests.p4runtime.test_replication import session
 from tests.support import externs, language
 from tests.support.p4runtime import INSERT, MODIFY, frame
-from tests.support.programs.lab import INGRESS_CLONE, Shape, rule
+from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, Met, Shape, route, rule
 
 
 def delete_and_undo(switch):
@@ -18,6 +20,25 @@ def delete_and_undo(switch):
     client.delete(switch.name)
     client.wait_until_live(switch.name, client.undelete(switch.name).version)
     return switch.primary()
+
+
+class Backup:
+    def __init__(self, switch, folder):
+        self._switch, self._words = switch, (folder / "backup", "--state", switch.rig.cluster.state.path)
+        tasuki("store", "backup", *self._words).check_returncode()
+
+    def try_to_restore(self, *options: str):
+        return tasuki("store", "restore", *self._words, "--only", self._switch.name, "--yes", *options)
+
+    def restore(self, *options: str) -> None:
+        done, switch = self.try_to_restore(*options), self._switch
+        assert done.returncode == 0, done.stderr
+        if switch.status().state != "paused":
+            switch.rig.client.wait_until_live(switch.name, switch.status().version)
+
+
+def routes_met(switch, *keys: int) -> list[int]:
+    return [met(switch, key).route for key in keys]
 
 
 def test_members_groups_and_default_actions_come_back(switch):
@@ -40,19 +61,147 @@ def test_rates_of_cells_and_of_rows_come_back(new_switch):
 
 @pytest.mark.parametrize("step", [1, -1])
 def test_sessions_and_the_order_of_equal_rows_come_back(new_switch, step):
-    switch = new_switch(**Shape(clones=(INGRESS_CLONE,)).keys())
+    first, second = [rule(1, 3), rule(0, 4, mask=0)][::step]
+    switch = new_switch(**Shape(clones=(INGRESS_CLONE, EGRESS_CLONE)).keys(second, first))
     client = switch.rig.client
     assert switch.primary().write((INSERT, session(1, 3))) == ["OK"]
-    client.write(switch.name, insert=[rule(1, 3), rule(0, 4, mask=0)][::step])
+    write(switch, delete=[second])
+    write(switch, insert=[second])
     rows = client.entries(switch.name).table_entries
     delete_and_undo(switch)
-    assert instances(switch, INGRESS_CLONE, 2) == [0, 3]
+    assert instances(switch, INGRESS_CLONE, 2) == instances(switch, EGRESS_CLONE, 2) == [0, 3]
     assert client.entries(switch.name).table_entries == rows
+    write(switch, insert=[rule(1, 5, mask=1)])
+    assert met(switch, 1).rule == first["action_params"]["value"]
 
 
-def test_rows_come_back_with_their_strings(new_switch):
+def test_rows_come_back_with_their_strings(new_switch, tmp_path):
+    red, green, blue = (test_language.route(*each) for each in ((b"red", 1), (b"green", 3), (b"blue", 2)))
     switch = new_switch(**language.KEYS)
-    assert switch.primary().write((INSERT, route(b"red", 1))) == ["OK"]
+    assert switch.primary().write((INSERT, red)) == ["OK"]
     controller = delete_and_undo(switch)
-    assert controller.write((INSERT, route(b"blue", 2))) == ["OK"]
-    assert routes(controller) == [route(b"blue", 2), route(b"red", 1)]
+    assert controller.write((INSERT, blue)) == ["OK"]
+    assert test_language.routes(controller) == [blue, red]
+
+    backup = Backup(switch, tmp_path)
+    switch.rig.client.delete(switch.name)
+    switch.deploy(**language.KEYS)
+    controller = switch.primary()
+    assert controller.write((INSERT, green)) == ["OK"]
+    assert "other numbers now" in backup.try_to_restore().stderr
+    assert (switch.status().version, test_language.routes(controller)) == (1, [green])
+
+
+@pytest.mark.parametrize("way", ["undelete", "restore", "delete and restore"])
+def test_a_controllers_version_comes_back_with_the_last_file_and_its_owned_rows(new_switch, tmp_path, way):
+    owned = {"owned_tables": ["rules"]}
+    switch = new_switch(**PLAIN.keys(route(1, 11), route(2, 22), route(3, 33), rule(1, 7), **owned))
+    reconcile(switch.primary(), PLAIN)
+    write(switch, modify=[route(1, 12)], delete=[route(3)])
+    if way == "undelete":
+        delete_and_undo(switch)
+    else:
+        backup = Backup(switch, tmp_path)
+        if way == "restore":
+            switch.deploy(**PLAIN.keys(route(4, 44), keep_entries=False))
+        else:
+            switch.rig.client.delete(switch.name)
+        backup.restore()
+    assert (routes_met(switch, 1, 2, 3, 4), met(switch, 1).rule) == ([12, 22, 0, 0], 7)
+    switch.deploy(**PLAIN.keys(route(1, 11), route(3, 33), rule(1, 7), **owned))
+    assert routes_met(switch, 1, 2, 3) == [12, 0, 0]
+
+
+def test_inherited_presets_come_back(new_switch, tmp_path):
+    def presets(value: int) -> dict:
+        return {"register_entries": [{"register": "ingress.added", "index": 1, "value": value}]}
+
+    def cells() -> dict[int, int]:
+        return switch.rig.client.registers(switch.name)[0].cells
+
+    switch = new_switch(entries=presets(77))
+    switch.deploy()
+    delete_and_undo(switch)
+    assert cells() == {1: 77}
+    backup = Backup(switch, tmp_path)
+    switch.deploy(entries=presets(88))
+    backup.restore()
+    assert cells() == {1: 77}
+
+
+def test_the_version_that_served_comes_back_and_not_one_that_a_pause_held(new_switch, tmp_path):
+    switch = new_switch(**PLAIN.keys(route(1, 11)))
+    client = switch.rig.client
+    write(switch, insert=[route(2, 22)])
+    client.pause(switch.name)
+    submit(switch, **PLAIN.keys(route(1, 99), keep_entries=False))
+    write(switch, insert=[route(3, 33)])
+    backup = Backup(switch, tmp_path)
+    client.delete(switch.name)
+    answer = client.undelete(switch.name)
+    assert "held_version_left_out" in [each.code for each in answer.warnings]
+    client.wait_until_live(switch.name, answer.version)
+    assert routes_met(switch, 1, 2, 3) == [11, 22, 33]
+    write(switch, delete=[route(2)])
+    backup.restore()
+    assert routes_met(switch, 1, 2, 3) == [11, 22, 33]
+
+
+def test_a_paused_namesake_that_never_served_is_not_replaced_and_comes_back_paused(new_switch):
+    switch = new_switch(**PLAIN.keys(route(1, 11)))
+    client = switch.rig.client
+    client.delete(switch.name)
+    client.stop_cluster()
+    submit(switch, **PLAIN.keys(route(2, 22)))
+    client.pause(switch.name)
+    write(switch, insert=[route(3, 33)])
+    with pytest.raises(ConflictError, match="Another deployment"):
+        client.undelete(switch.name)
+    client.delete(switch.name)
+    client.start_cluster()
+    assert "paused" in [each.code for each in client.undelete(switch.name).warnings]
+    client.resume(switch.name)
+    client.wait_until_live(switch.name, 1)
+    assert routes_met(switch, 1, 2, 3) == [0, 22, 33]
+
+
+def test_a_restore_needs_no_place_for_its_rows_in_the_version_that_serves(new_switch, tmp_path):
+    """The present rows and the backup's do not fit one table, and the other table is gone."""
+    switch = new_switch(**PLAIN.keys())
+    saved, later = range(1, 7), range(11, 17)
+    write(switch, insert=[*(route(key, 1) for key in saved), rule(1, 7)])
+    backup = Backup(switch, tmp_path)
+    switch.deploy(**Shape(rules_size=0).keys(keep_entries=False))
+    write(switch, insert=[route(key, 2) for key in later])
+    switch.rig.client.pause(switch.name)
+    backup.restore()
+    assert routes_met(switch, *saved, *later) == [0] * 6 + [2] * 6
+    switch.rig.client.resume(switch.name)
+    switch.rig.client.wait_until_live(switch.name, 3)
+    assert (routes_met(switch, *saved, *later), met(switch, 1)) == ([1] * 6 + [0] * 6, Met(1, 7))
+
+
+def test_rows_that_are_inserted_after_a_restore_rank_behind_the_backups(new_switch, tmp_path):
+    """The backup's rows have a later revision than any of the deployment that has the name now."""
+    switch = new_switch(**PLAIN.keys())
+    for key in range(1, 6):
+        write(switch, insert=[route(key, 1)])
+    write(switch, insert=[rule(0, 4, mask=0)])
+    backup = Backup(switch, tmp_path)
+    switch.rig.client.delete(switch.name)
+    switch.deploy(**PLAIN.keys())
+    backup.restore()
+    write(switch, insert=[rule(1, 3)])
+    assert met(switch, 1) == Met(1, 4)
+
+
+def test_a_restore_that_would_lose_cells_is_refused_until_that_is_accepted(new_switch, tmp_path):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[route(1, 11)])
+    backup = Backup(switch, tmp_path)
+    switch.deploy(keep_entries=False)
+    refused = backup.try_to_restore()
+    assert (refused.returncode, switch.status().version, switch.status().state) == (3, 2, "live")
+    assert "store restore` with `--accept-loss" in " ".join((refused.stdout + refused.stderr).split())
+    backup.restore("--accept-loss")
+    assert routes_met(switch, 1) == [11]
