@@ -128,7 +128,7 @@ def test_what_an_edit_loses_is_named_before_and_after_and_the_rest_is_cast(tenan
     assert tuple(lost) == planned
     assert of_the_only_machine.code == "single_failure" and "loses power" in of_the_only_machine.message
     assert tenant.register.cells == {0: 0xFF}
-    assert tenant.deploy(16, 8).warnings == (of_the_only_machine,)
+    assert not tenant.deploy(16, 8).warnings
     assert tenant.register.cells == {0: 0xFF}
 
 

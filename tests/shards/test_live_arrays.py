@@ -22,10 +22,7 @@ def test_cells_and_counts_last_while_an_array_grows_past_a_stage_and_a_switch_an
     due = {}
     for size, slices in [(100, 1), (6000, 2), (40_000, 10), (9000, 3), (200, 1)]:
         warnings = tenant.deploy(counting_program(size), accept_loss=True).warnings
-        assert {each.subjects for each in warnings if each.code != "single_failure"} <= {
-            ("counts",),
-            ("seen",),
-        }
+        assert {each.subjects for each in warnings} <= {("counts",), ("seen",)}
         assert sum(name.startswith("counts") for name in tenant.hosts()) == slices
         due = {cell: count + 1 for cell, count in ({7: 0, size - 1: 0} | due).items() if cell < size}
         assert {cell: tenant.shown(cell) for cell in due} == due

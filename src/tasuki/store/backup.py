@@ -200,7 +200,7 @@ async def require_room(store: Store, backup: Backup, present: Values, restored: 
 
 async def _require_room_for(store: Store, needed_bytes: int, operation: str) -> None:
     usage = await _patiently(store.usage)
-    if needed_bytes > (free_bytes := usage.capacity_bytes - usage.overhead_bytes - usage.used_bytes):
+    if needed_bytes > (free_bytes := usage.fillable_bytes - usage.used_bytes):
         raise QuotaError(
             f"The {operation} needs {-(-needed_bytes >> 20)} MiB beside what the store holds, and the store "
             f"has {max(0, free_bytes) >> 20} MiB free, so nothing was changed. Give the store more room, or "

@@ -122,7 +122,7 @@ class Ledger:
         self.room_bytes = math.inf
         """The most that all its records together can take."""
         self.outgoing_bytes = 0
-        """What a checkpoint that is under way takes beyond `stored_bytes`, until it deletes the old records."""
+        """What a checkpoint under way takes beyond `stored_bytes`, until it deletes the old records."""
         self._turn, self._staging, self._checkpointing = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
 
     @classmethod

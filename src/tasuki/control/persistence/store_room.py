@@ -14,8 +14,8 @@ from tasuki.rollout import State
 from tasuki.store import LeaderTerm
 
 _TENANTS_SHARE, _OPERATORS_SHARE = 1 / 2, 3 / 4
-_SHARE_WITH_A_CHECKPOINT = 7 / 8
-"""A checkpoint is a second copy of all written entries, so a store that holds mostly those fills sooner."""
+_SHARE_FOR_CELLS = 1 / 16
+"""Versions and entries leave this much free even during a checkpoint, which is a second copy of entries."""
 _ONE_TENANTS_SHARE = 1 / 8
 _DELETED_SHARE = 1 / 32
 _SMALL_SHARE = 1 / 8192
@@ -31,7 +31,7 @@ def require_room(
     """
     usage, share = term.usage, _TENANTS_SHARE if tenant else _OPERATORS_SHARE
     peak_bytes = term.peak_bytes + (1 + in_the_ledger) * added_bytes
-    most_bytes = min(_SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes, usage.fillable_bytes)
+    most_bytes = usage.fillable_bytes - _SHARE_FOR_CELLS * usage.capacity_bytes
     if term.used_bytes + added_bytes > share * usage.capacity_bytes or peak_bytes > most_bytes:
         remedy = "Ask the operator to make room." if tenant else "Delete deployments to make room."
         raise QuotaError(f"The store is too full for new versions or entries. {remedy}")

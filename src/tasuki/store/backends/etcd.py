@@ -28,7 +28,7 @@ from tasuki.errors import UnavailableError
 from tasuki.store.backends import etcd_sums
 from tasuki.store.backends.etcd_quota import EtcdQuota
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
-from tasuki.store.backends.interface import KeyRange, StoreWrite, TlsFiles, Usage
+from tasuki.store.backends.interface import KEPT_FREE_BYTES, KeyRange, StoreWrite, TlsFiles, Usage
 
 _PREFIX = etcd_sums.PREFIX
 _SHORTEST_DEADLINE_S = 0.4
@@ -37,7 +37,7 @@ _SLOWEST_BYTES_PER_S = 1 << 20
 _PAGE_KEYS = 256
 _FEWEST_TO_OUTVOTE_ONE = 3
 _PAGE_ALLOWANCE_S = 1.0
-_OVERHEAD_SHARE = 1 / 16
+_UNFILLED_SHARE = 1 / 16
 """The quota is for the file, which also has history that awaits compaction, and gaps between values."""
 _NO_SPACE = "database space exceeded"
 _SHRINKING_TAKES_S = 600.0
@@ -126,7 +126,8 @@ class EtcdStore:
     async def usage(self) -> Usage:
         status = await self._call("Maintenance/Status", messages.StatusRequest())
         capacity_bytes = await self._quota.capacity_bytes(status, self._by_preference[0])
-        return Usage(status.dbSizeInUse, capacity_bytes, int(_OVERHEAD_SHARE * capacity_bytes))
+        overhead_bytes = max(0, int(_UNFILLED_SHARE * capacity_bytes) - KEPT_FREE_BYTES)
+        return Usage(status.dbSizeInUse, capacity_bytes, overhead_bytes)
 
     async def compact(self) -> None:
         """Forget the history from before the last call, unless a scan of ours may still be reading it."""

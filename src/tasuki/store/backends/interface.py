@@ -9,7 +9,7 @@ from typing import Protocol, Self
 # operations, with its checksum.
 MAX_OPERATIONS = 60
 MAX_WRITE_BYTES = 512 << 10
-_KEPT_FREE_BYTES = 2 << 20
+KEPT_FREE_BYTES = 2 << 20
 
 
 class TlsFiles(Protocol):
@@ -57,7 +57,7 @@ class Usage:
     @property
     def fillable_bytes(self) -> int:
         """The most that any operation may take at its peak. Elections, drains and deletions have the rest."""
-        return self.capacity_bytes - self.overhead_bytes - min(_KEPT_FREE_BYTES, self.capacity_bytes // 16)
+        return self.capacity_bytes - self.overhead_bytes - min(KEPT_FREE_BYTES, self.capacity_bytes // 16)
 
 
 class Store(Protocol):
