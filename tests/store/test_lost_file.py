@@ -10,6 +10,7 @@ import pytest
 from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store import open_store
 from tasuki.store.backends.interface import StoreWrite
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 @pytest.mark.parametrize("lost", ["store.db*", "store.db", "store.db-wal"])
@@ -138,3 +139,11 @@ async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit(tmp_path
     log.write_bytes(log.read_bytes().replace(b"precious", b"Precious"))
     async with open_store(f"sqlite:{crashed / 'store.db'}") as store:
         assert await store.get("second") == b"precious"
+
+
+@known_issue("The database's own file has the only copy of a change that has been checkpointed.")
+async def test_a_flipped_bit_in_the_databases_own_file_loses_no_commit(tmp_path):
+    await crash_after(tmp_path, b"precious", *(os.urandom(400_000) for _ in range(4)))
+    harm_file(tmp_path / "running/store.db", "flipped")
+    async with open_store(f"sqlite:{tmp_path / 'running/store.db'}") as store:
+        expect_once_mended(await store.get("key0") == b"precious")
