@@ -6,6 +6,7 @@ import json
 import math
 import signal
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -323,8 +324,8 @@ async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatc
     assert taken == ["begun", "done"]
 
 
-async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, offer=None) -> list[int]:
-    """Sweep a table whose rows have time-outs of a nanosecond. Return how many rows each read had."""
+async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, outboxes=dict) -> list[int]:
+    """Sweep a table whose rows all time out once, at the second sweep. Return how many rows each read had."""
     keys = tuple(p4.KeySignature(f"key{number}", "exact", 8) for number in range(key_count))
     signature = p4.TableSignature("timed", keys, {}, 100, False, False, False, False, has_idle_timeouts=True)
     value = items.value_of(0, items.encode_body(items.Body((), (), metadata, idle_timeout_ns=1)))
@@ -336,8 +337,10 @@ async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, 
     read_hits = switch.leader.fleet.read_hits = AsyncMock(return_value=Hits(packets={0: {}}, next_id=1))
     table, watch = SimpleNamespace(name="timed", hits="hits", signature=signature), IdleWatch(signature)
     for _ in range(sweeps):
-        while await notifying._sweep(switch, None, table, watch, offer):
+        while await notifying._sweep(switch, None, table, watch, outboxes):
             pass
+        for row in watch._rows.values():
+            row.timeout_s = math.inf if row.notified_s else row.timeout_s
         await asyncio.sleep(notifying._LOOK_AGAIN_S)
     return [len(each.args[1].cells) for each in read_hits.call_args_list]
 
@@ -347,15 +350,39 @@ async def test_rows_with_many_keys_are_swept_a_few_at_a_time():
     assert sum(steps) == 100 and max(steps) * 256 <= 4000
 
 
-async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(monkeypatch):
+@pytest.fixture
+def plain_notifications(monkeypatch):
     def notification(_table, idle, _view):
         entries = [p4r.TableEntry(metadata=row.written.value) for row in idle]
         return p4r.StreamMessageResponse(idle_timeout_notification={"table_entry": entries})
 
     monkeypatch.setattr(notifying, "_notification", notification)
+
+
+async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(plain_notifications):
     deaf = StreamOutbox(lambda: None)
-    await sweep_a_hundred_rows(key_count=1, metadata=bytes(60_000), sweeps=2, offer=deaf.offer)
-    assert 0 < sum(entry.response.ByteSize() for entry in deaf._entries) < 2 << 20
+    await sweep_a_hundred_rows(key_count=1, metadata=bytes(60_000), sweeps=2, outboxes=lambda: {"": deaf})
+    assert 0 < sum(each.ByteSize() for entry in deaf._entries for each in entry.responses) < 2 << 20
+
+
+async def test_a_stalled_role_is_told_once_of_each_idle_row_and_delays_no_other(plain_notifications):
+    outboxes, heard = {role: StreamOutbox(lambda: None) for role in ("fast", "stalled")}, Counter()
+
+    async def read(role: str) -> None:
+        async def take(response):
+            heard[role] += len(response.idle_timeout_notification.table_entry)
+
+        while heard[role] < 100:
+            await (outboxes[role].send_next(take) if outboxes[role] else asyncio.sleep(0))
+
+    sweeping = asyncio.create_task(
+        sweep_a_hundred_rows(key_count=1, metadata=bytes(20_000), sweeps=10**6, outboxes=outboxes.copy)
+    )
+    async with asyncio.timeout(PATIENCE_S):
+        for role in outboxes:
+            await read(role)
+    sweeping.cancel()
+    assert heard == {"fast": 100, "stalled": 100} and not any(outboxes.values())
 
 
 async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):

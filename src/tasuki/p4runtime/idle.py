@@ -31,6 +31,7 @@ _UNTIMED = 0
 """The cohort of the rows with no time-out. A read may still ask when one of them was last hit."""
 _LEAST_UNTIMED_PAUSE_S, _UNTIMED_PAUSE_S = 0.25, 1e-3
 """Between two sweeps of that cohort: at least, and for each of its rows."""
+_NOBODY = frozenset[str]()
 
 
 class HitCounter(NamedTuple):
@@ -45,7 +46,10 @@ ReadLastHits = Callable[[HitCounter, int], Awaitable[Mapping[int, int] | None]]
 
 
 class WatchedRow(msgspec.Struct, gc=False):
-    """`key` and `written` are its item. `cell` is its counter's, and `packets` each replica's last count."""
+    """`key` and `written` are its item. `cell` is its counter's, and `packets` each replica's last count.
+
+    The `untold` roles are yet to hear of the time-out at `notified_s`. A hit clears them.
+    """
 
     key: bytes
     written: TimedRow
@@ -54,6 +58,8 @@ class WatchedRow(msgspec.Struct, gc=False):
     packets: tuple[tuple[int, int], ...] | None = None
     hit_s: float = 0.0
     notified_s: float = 0.0
+    untold: frozenset[str] = _NOBODY
+    read_in_period: int = 0
 
 
 @dataclass(slots=True)
@@ -87,6 +93,8 @@ class IdleWatch:
         self._running: dict[int, HitCounter] = {}
         """The replicas that ran at the last read, by id."""
         self._all_hit_s = 0.0
+        self._period = 0
+        """Counts the interruptions of the sweeps."""
 
     @property
     def has_rows_to_sort(self) -> bool:
@@ -179,8 +187,14 @@ class IdleWatch:
             elif 0 < row.timeout_s <= asked_s - max(row.hit_s, self._all_hit_s, row.notified_s):
                 row.notified_s = asked_s
                 idle.append(row)
-            row.packets = packets
+            if max(row.hit_s, self._all_hit_s) > row.notified_s:
+                row.untold = _NOBODY
+            row.packets, row.read_in_period = packets, self._period
         return idle
+
+    def interrupt(self) -> None:
+        """Note that no row is read for a while. The counts keep their hits, so the rows keep their times."""
+        self._period += 1
 
     def follow(self, generations: Set[int]) -> bool:
         """Note the generations after each change. Say whether their hosts are to be read before any sweep."""
@@ -210,7 +224,7 @@ class IdleWatch:
 
     def idle_ns(self, key: bytes, now_s: float) -> int:
         """Say how long ago a row was last seen to be hit. It is 0 for a row that is not watched."""
-        if (row := self._rows.get(key)) is None or row.packets is None:
+        if (row := self._rows.get(key)) is None or row.packets is None or row.read_in_period < self._period:
             return 0
         return round((now_s - max(row.hit_s, self._all_hit_s)) / _NANOSECOND_S)
 

@@ -110,8 +110,8 @@ class Leader:
     ) -> None:
         """Nothing is placed until every node has been heard of, or `reports_due_s` have passed."""
         self.term = term
-        self.idle_watches = weakref.WeakKeyDictionary[IdleWatch, str]()
-        """Each watch's deployment, of whose every generation it is told, however briefly that lasts."""
+        self.idle_watches: dict[str, dict[str, IdleWatch]] = {}
+        """By deployment and table. Each is told of every generation, however briefly that lasts."""
         self._clock = SteadyClock()
         self.network = network
         self.workers = workers
@@ -389,9 +389,15 @@ class Leader:
         # A request or a save takes many turns of the event loop, and must not wait for a tick at each.
         await asyncio.sleep(min(time.monotonic() - began_s, LONGEST_BREATH_S))
 
+    def _update_idle_watches(self) -> None:
+        for watched, watches in list(self.idle_watches.items()):
+            if watched not in self.state.deployments:
+                del self.idle_watches[watched]
+            for watch in watches.values():
+                watch.follow({each.number for each in self.state.generations_of(watched)})
+
     def _carry_out(self, outputs: list[reconciler.Output]) -> None:
-        for watch, watched in self.idle_watches.items():
-            watch.follow({each.number for each in self.state.generations_of(watched)})
+        self._update_idle_watches()
         if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
             # No node or client may hear of a state before the writer does.
             self.entries.follow(self.situation())

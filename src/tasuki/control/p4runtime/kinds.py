@@ -133,7 +133,7 @@ async def _add_resources(
     if wanted.HasField("meter_config"):
         into.MergeFrom(p4r.TableEntry(meter_config=meters.write_config(row.meter_config)))
     if wanted.HasField("time_since_last_hit"):
-        watch = reader.switch.controllers.idle_watches.get(table.name)
+        watch = reader.switch.leader.idle_watches.get(reader.switch.found.id, {}).get(table.name)
         idle_ns = watch.idle_ns(row_key(row.match, row.priority), time.monotonic()) if watch else 0
         into.time_since_last_hit.elapsed_ns = idle_ns
 

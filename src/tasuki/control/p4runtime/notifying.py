@@ -1,18 +1,21 @@
 """Tells a deployment's controllers of the rows that have been idle for too long.
 
 The leader reads the rows' counts, and only while some controller would be told. So the leader sets the pace,
-and no tenant's table can take more than its share of the leader's time.
+and no tenant's table can take more than its share of the leader's time. A role whose stream has no room is
+told at a later sweep, so it loses no notification and delays no other role.
 """
 
 import asyncio
 import contextlib
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
 from finsy.proto import p4r
 
+from tasuki.control.p4runtime.outbox import StreamOutbox
 from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import SLICE_S
 from tasuki.entries import ContentsView, ItemKind, Space, TableEntry, items
@@ -33,17 +36,28 @@ _KEYS_OF_A_USUAL_ROW = 4
 _LOOK_AGAIN_S = 0.1
 
 Found = TypeVar("Found")
-Offer = Callable[[Sequence[p4r.StreamMessageResponse]], None]
+Outboxes = Callable[[], Mapping[str, StreamOutbox]]
+"""Gives the outboxes of the primaries that get notifications now, by role."""
 
 
-async def watch_idle_rows(switch: TenantSwitch, offer: Offer) -> None:
+async def watch_idle_rows(switch: TenantSwitch, outboxes: Outboxes) -> None:
     """Run until cancelled."""
-    watches, is_behind = switch.controllers.idle_watches, False
+    watches = switch.leader.idle_watches.setdefault(switch.found.id, {})
     while True:
-        await asyncio.sleep(SLICE_S if is_behind else _LOOK_AGAIN_S)
+        await asyncio.sleep(_LOOK_AGAIN_S)
+        try:
+            await _sweep_for_primaries(switch, watches, outboxes)
+        finally:
+            for watch in watches.values():
+                watch.interrupt()
+
+
+async def _sweep_for_primaries(
+    switch: TenantSwitch, watches: dict[str, IdleWatch], outboxes: Outboxes
+) -> None:
+    """Sweep all tables again and again, and return once nobody would be told."""
+    while outboxes():
         is_behind = False
-        if not switch.controllers.arbiter.receivers():
-            continue
         pipeline = await switch.serving_pipeline()
         timed = {table.name: table for table in pipeline.tables.values() if table.hits}
         for name in watches.keys() - timed.keys():
@@ -52,13 +66,13 @@ async def watch_idle_rows(switch: TenantSwitch, offer: Offer) -> None:
             old, new = watches[name].table if name in watches else None, table.signature
             if old is None or (old.keys, old.key_changes) != (new.keys, new.key_changes):
                 watches[name] = IdleWatch(table.signature)
-                switch.leader.idle_watches[watches[name]] = switch.found.id
             with contextlib.suppress(*PASSING_ERRORS):
-                is_behind |= await _sweep(switch, pipeline, table, watches[name], offer)
+                is_behind |= await _sweep(switch, pipeline, table, watches[name], outboxes)
+        await asyncio.sleep(SLICE_S if is_behind else _LOOK_AGAIN_S)
 
 
 async def _sweep(
-    switch: TenantSwitch, pipeline: PipelineInfo, table: TableInfo, watch: IdleWatch, offer: Offer
+    switch: TenantSwitch, pipeline: PipelineInfo, table: TableInfo, watch: IdleWatch, outboxes: Outboxes
 ) -> bool:
     """Read the counts of each cohort's next rows, and say whether more wait. A silent host ends this."""
 
@@ -74,13 +88,43 @@ async def _sweep(
     for number in watch.due_cohorts(time.monotonic()):
         rows = await look(watch.next_rows, cohort_number=number, most=_ROWS_IN_A_READ // weight)
         is_behind |= watch.is_sweeping(number)
-        for idle, size_bytes in _in_notifications(await _find_idle(switch, table, watch, rows)):
-            response = await switch.look(partial(_notification, table, idle))
-            switch.translator(pipeline).to_strings(response)
-            offer([response] if response.idle_timeout_notification.table_entry else [])
-            await asyncio.sleep(size_bytes / _NOTIFIED_BYTES_PER_S)
+        idle, roles = await _find_idle(switch, table, watch, rows), frozenset(outboxes())
+        for row in idle:
+            row.untold = roles
+        await _tell(switch, pipeline, table, rows, outboxes)
         await asyncio.sleep(weight * len(rows) / MOST_ROWS_READ_PER_S)
     return is_behind
+
+
+async def _tell(
+    switch: TenantSwitch,
+    pipeline: PipelineInfo,
+    table: TableInfo,
+    rows: Sequence[WatchedRow],
+    outboxes: Outboxes,
+) -> None:
+    """Notify the roles that are yet to hear of these rows, as far as their streams have room."""
+
+    def with_room(roles: frozenset[str]) -> dict[str, StreamOutbox]:
+        return {r: each for r, each in outboxes().items() if r in roles and each.has_room_for_notifications}
+
+    by_untold = defaultdict[frozenset[str], list[WatchedRow]](list)
+    for row in rows:
+        if row.untold:
+            by_untold[row.untold].append(row)
+    for untold, owed in by_untold.items():
+        for idle, size_bytes in _in_notifications(owed):
+            if not with_room(untold):
+                break
+            response = await switch.look(partial(_notification, table, idle))
+            switch.translator(pipeline).to_strings(response)
+            told = with_room(untold)
+            for outbox in told.values() if response.idle_timeout_notification.table_entry else ():
+                outbox.notify(response)
+            still_untold = untold.difference(told)
+            for row in idle:
+                row.untold = still_untold
+            await asyncio.sleep(size_bytes / _NOTIFIED_BYTES_PER_S)
 
 
 def _in_notifications(idle: Sequence[WatchedRow]) -> Iterator[tuple[list[WatchedRow], int]]:

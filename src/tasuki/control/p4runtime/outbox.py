@@ -1,17 +1,21 @@
 """The messages waiting to be written to one stream, and its controller's position in the nodes' queues."""
 
 import asyncio
+import math
+import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from finsy.proto import p4r
+from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.wire.p4runtime import parcels
 from tasuki.wire.p4runtime.parcels import Positions
 
-MOST_OFFERED, MOST_OFFERED_BYTES = 256, 1 << 20
+MOST_ERRORS, MOST_NOTIFIED_BYTES = 256, 1 << 20
 
 Response = p4r.StreamMessageResponse
 Part = tuple[Sequence[Response], Positions]
@@ -19,12 +23,15 @@ Part = tuple[Sequence[Response], Positions]
 
 
 class _OutboxEntry(NamedTuple):
-    """An offered response has no `delivery`. A delivery that is cancelled is not sent."""
+    """What is written at once: a parcel to a relay, or else one message at most.
 
-    response: Response | None
+    It `is_wanted` unless its sender has given up. `on_sent` is called once it is written.
+    """
+
+    responses: Sequence[Response]
     reaches: Positions
-    delivery: asyncio.Future[None] | None = None
-    is_last: bool = False
+    on_sent: Callable[[], None] = lambda: None
+    is_wanted: Callable[[], bool] = lambda: True
 
 
 class StreamOutbox:
@@ -37,14 +44,23 @@ class StreamOutbox:
     def __init__(self, wake: Callable[[], None]) -> None:
         self._wake = wake
         self._entries: deque[_OutboxEntry] = deque()
-        self._offered = self._offered_bytes = 0
+        self._errors = self._errors_left_out = self._notified_bytes = 0
+        # A relay acknowledges the bytes that it has passed on as one more position.
+        self._bytes_key = secrets.token_hex(8)
+        self._sent_bytes = self._acknowledged_bytes = 0
+        self._window_bytes: float = parcels.WINDOW_BYTES
         self._is_relayed = self._is_closed = False
         self._confirmed = parcels.new_positions()
         # The positions of all messages that are written, or being written.
         self._begun = parcels.new_positions()
 
     def __bool__(self) -> bool:
-        return bool(self._entries)
+        """Say whether a message can be sent now."""
+        return bool(self._entries) and self._sent_bytes - self._acknowledged_bytes < self._window_bytes
+
+    @property
+    def has_room_for_notifications(self) -> bool:
+        return self._notified_bytes < MOST_NOTIFIED_BYTES
 
     @property
     def confirmed(self) -> Positions:
@@ -62,51 +78,86 @@ class StreamOutbox:
         """Note that the stream has ended. Without a relay, a message that was half written is unsent."""
         self._is_closed = True
         self._wake = lambda: None  # The stream and its outbox would otherwise be a cycle.
+        self._entries.clear()
         if not self._is_relayed:
             self._begun.clear()
 
     def acknowledge(self, reached: Positions) -> None:
         self._is_relayed = True
-        parcels.advance(self._confirmed, reached)
-
-    def offer(self, responses: Iterable[Response]) -> None:
-        """Queue errors or idle time-outs, unless too many are already queued."""
-        if self._offered < MOST_OFFERED and self._offered_bytes < MOST_OFFERED_BYTES:
-            for response in responses:
-                self._entries.append(_OutboxEntry(response, {}))
-                self._count_offered(response, 1)
+        of_queues = dict(reached)
+        self._acknowledged_bytes = max(self._acknowledged_bytes, of_queues.pop(self._bytes_key, 0))
+        parcels.advance(self._confirmed, of_queues)
+        if self:
             self._wake()
+
+    def lift_window(self) -> None:
+        """Note that the stream's requests have ended, and with them a relay's acknowledgements."""
+        self._window_bytes = math.inf
+        self._wake()
+
+    def report(self, errors: Iterable[Response]) -> None:
+        """Queue stream errors. Those beyond `MOST_ERRORS` are counted, and reported as one."""
+        for error in errors:
+            if self._errors < MOST_ERRORS:
+                self._errors += 1
+                self._append(_OutboxEntry([error], {}, self._note_error_sent))
+            else:
+                self._errors_left_out += 1
+
+    def _note_error_sent(self) -> None:
+        self._errors -= 1
+        if left_out := self._errors_left_out:
+            self._errors_left_out = 0
+            why = f"{left_out} more errors were left out, since the stream was not read in time."
+            self.report([stream_error(p4r.StreamMessageRequest(), GRPCError(Status.RESOURCE_EXHAUSTED, why))])
+
+    def notify(self, notification: Response) -> None:
+        """Queue idle time-outs. The caller asks `has_room_for_notifications` first."""
+        size_bytes = notification.ByteSize()
+
+        def note_sent() -> None:
+            self._notified_bytes -= size_bytes
+
+        self._notified_bytes += size_bytes
+        self._append(_OutboxEntry([notification], {}, note_sent))
 
     async def deliver(self, parts: Sequence[Part]) -> None:
         """Return once the parts are written. On cancellation, parts that have not begun stay unsent."""
         if self._is_relayed:
             reached = {key: number for _, positions in parts for key, number in positions.items()}
-            parts = [([parcels.parcel([each for some, _ in parts for each in some], reached)], reached)]
+            pieces: list[Part] = [([each for some, _ in parts for each in some], reached)]
+        else:
+            pieces = []
+            for responses, positions in parts:
+                pieces += [*(([each], {}) for each in responses[:-1]), (responses[-1:], positions)]
         delivery = asyncio.get_running_loop().create_future()
-        for responses, positions in parts:
-            self._entries.extend(_OutboxEntry(response, {}, delivery) for response in responses[:-1])
-            self._entries.append(_OutboxEntry(responses[-1] if responses else None, positions, delivery))
-        self._entries.append(_OutboxEntry(None, {}, delivery, is_last=True))
-        self._wake()
+
+        def is_wanted() -> bool:
+            return not delivery.cancelled()
+
+        self._entries.extend(_OutboxEntry(*piece, is_wanted=is_wanted) for piece in pieces)
+        self._append(_OutboxEntry((), {}, partial(delivery.set_result, None), is_wanted))
         await delivery
 
+    def _append(self, entry: _OutboxEntry) -> None:
+        if not self._is_closed:  # An entry refers to its outbox, and would keep it until a full collection.
+            self._entries.append(entry)
+            self._wake()
+
     async def send_next(self, send: Callable[[Response], Awaitable[None]]) -> None:
-        response, reaches, delivery, is_last = self._entries.popleft()
-        if delivery is not None and delivery.cancelled():
+        responses, reaches, on_sent, is_wanted = self._entries.popleft()
+        if not is_wanted():
             return
         parcels.advance(self._begun, reaches)
-        if response is not None:
-            await send(response)
         if not self._is_relayed:
+            for response in responses:
+                await send(response)
             parcels.advance(self._confirmed, reaches)
-        if delivery is None and response is not None:
-            self._count_offered(response, -1)
-        elif delivery is not None and is_last:
-            delivery.set_result(None)
-
-    def _count_offered(self, response: Response, change: int) -> None:
-        self._offered += change
-        self._offered_bytes += change * response.ByteSize()
+        elif responses or reaches:
+            encoded = [response.SerializeToString() for response in responses]
+            self._sent_bytes += parcels.held_bytes(encoded)
+            await send(parcels.parcel(encoded, {**reaches, self._bytes_key: self._sent_bytes}))
+        on_sent()
 
 
 def stream_error(request: p4r.StreamMessageRequest, error: GRPCError) -> p4r.StreamMessageResponse:

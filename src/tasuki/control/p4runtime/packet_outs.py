@@ -240,7 +240,7 @@ class PacketOuts:
                     misfits.append(stream_error(p4r.StreamMessageRequest(packet=packet), error))
             entered = await self._offer(cpu_port[1], frames, entrance)
             if entered.entrance == entrance:
-                self._outbox.offer(misfits)
+                self._outbox.report(misfits)
                 skipped = {number for number in frames if number < entered.known_from}
                 await self._give_up(skipped, "The CPU port has moved, or its rack has restarted.")
                 await self._note_handled(set(numbers) - skipped)
@@ -323,7 +323,7 @@ class PacketOuts:
         await self._count(doubtful, pathless=len(numbers) - doubtful, held=held)
         await self._note_handled(numbers)
         lost = GRPCError(Status.UNAVAILABLE, f"{len(numbers)} packets may not have been sent. {why}")
-        self._outbox.offer([stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
+        self._outbox.report([stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
 
     async def _store_held(self) -> None:
         """Have the store know of this sender, and how many wait, even while an offer has no answer.

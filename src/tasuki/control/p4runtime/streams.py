@@ -1,14 +1,14 @@
 """A controller's stream: arbitration. See also `packet_outs`, `listening` and `notifying`.
 
 To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
-`_FEEDS` that calls `StreamOutbox.offer`.
+`_FEEDS` that gives it to the `StreamOutbox`.
 """
 
 import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
 from functools import partial
 from typing import cast
 
@@ -139,6 +139,7 @@ async def serve(switch: TenantSwitch, call: Call) -> None:
             work = [controller.speak(call), switch.watch_access(), *(feed(controller) for feed in _FEEDS)]
             helpers = [tasks.create_task(each) for each in work]
             await _hear(controller, call)
+            controller.outbox.lift_window()
             await controller.packet_outs.join()
             await controller.flush()
             for helper in helpers:
@@ -171,7 +172,7 @@ async def _hear(controller: ControllerStream, call: Call) -> None:
         except GRPCError as error:
             if kind == "arbitration":
                 raise
-            controller.outbox.offer([stream_error(request, error)])
+            controller.outbox.report([stream_error(request, error)])
         del request  # The next may be long in coming.
         await pace.step()
 
@@ -271,11 +272,11 @@ async def _notify_of_idle_rows(controller: ControllerStream) -> None:
     """Send idle time-outs. One sweep of the tables serves the primaries of all roles."""
     switch = controller.switch
 
-    def offer(responses: Sequence[p4r.StreamMessageResponse]) -> None:
-        for receiver in switch.controllers.arbiter.receivers().values():
-            cast(ControllerStream, receiver).outbox.offer(responses)
+    def outboxes() -> dict[str, StreamOutbox]:
+        receivers = switch.controllers.arbiter.receivers()
+        return {role: cast(ControllerStream, primary).outbox for role, primary in receivers.items()}
 
-    await switch.controllers.share(partial(notifying.watch_idle_rows, switch, offer))
+    await switch.controllers.share(partial(notifying.watch_idle_rows, switch, outboxes))
 
 
 async def _take_digest_ack(controller: ControllerStream, request: p4r.StreamMessageRequest) -> None:

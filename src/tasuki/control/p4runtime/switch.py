@@ -28,7 +28,6 @@ from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.arbitration import Arbitration
-from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
@@ -76,8 +75,8 @@ class Pipelines:
 class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
-    `idle_watches` are by the table's name. The primaries that the arbiter has inherited are waited for until
-    `inherited_until_s`, and the primaries that have been cut off since until `awaited_until_s`.
+    The primaries that the arbiter has inherited are waited for until `inherited_until_s`, and the primaries
+    that have been cut off since until `awaited_until_s`.
     """
 
     arbiter: Arbitration = field(default_factory=Arbitration)
@@ -90,7 +89,6 @@ class Controllers:
     strings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     numbers_in_use: dict[tuple[int, int], dict[str, set[int]]] = field(default_factory=dict)
     """The last search for strings' numbers, under the version and the count of HTTP writes that it saw."""
-    idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     next_packet_outs: dict[Hashable, Callable[[], tuple[str, int] | None]] = field(default_factory=dict)
     """By stream, what gives the role and the place of its oldest waiting packet-out."""
     inherited_until_s: float = 0.0

@@ -3,6 +3,9 @@
 Messages travel in *parcels*, each with the positions in the nodes' queues that it reaches. A relay takes a
 parcel whole or not at all, and acknowledges the positions once it has passed the messages on. It begins every
 stream by acknowledging all that it has taken, so the next leader goes on from there.
+
+Acknowledgements are also flow control. A leader sends no parcel while `WINDOW_BYTES` are unacknowledged, so
+a relay can read on however slow its controller is, and packet-outs' confirmations wait behind nothing.
 """
 
 from collections.abc import Mapping, MutableMapping, Sequence
@@ -15,6 +18,8 @@ from finsy.proto import p4r
 from tasuki.p4runtime.values import invalid
 
 _PARCEL, _ACKNOWLEDGEMENT = "tasuki/parcel", "tasuki/positions"
+WINDOW_BYTES = 1 << 20
+_BYTES_TO_HOLD_A_PARCEL = 512
 _MOST_POSITIONS = 1024
 
 Positions = Mapping[str, int]
@@ -33,10 +38,14 @@ def advance(known: MutableMapping[str, int], reached: Positions) -> None:
         known[key] = max(number, known.get(key, 0))
 
 
-def parcel(responses: Sequence[p4r.StreamMessageResponse], reached: Positions) -> p4r.StreamMessageResponse:
-    contents = [response.SerializeToString() for response in responses], reached
+def held_bytes(responses: Sequence[bytes]) -> int:
+    """Say how much of the window a parcel with these messages takes."""
+    return _BYTES_TO_HOLD_A_PARCEL + sum(map(len, responses))
+
+
+def parcel(responses: Sequence[bytes], reached: Positions) -> p4r.StreamMessageResponse:
     message = p4r.StreamMessageResponse()
-    message.other.type_url, message.other.value = _PARCEL, msgspec.msgpack.encode(contents)
+    message.other.type_url, message.other.value = _PARCEL, msgspec.msgpack.encode((responses, reached))
     return message
 
 

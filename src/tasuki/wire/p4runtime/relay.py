@@ -43,7 +43,8 @@ PROBE_TIMEOUT_S = 3.0
 TAKE_LEAVE_WITHIN_S = 1.0
 _RETRY_AFTER_S = 0.1
 _MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
-_LONGEST_UNREAD_S = 2.0
+_MOST_UNREAD_BYTES = 16 * parcels.WINDOW_BYTES
+"""Bounds what no window does: answers to bids, and what earlier leaders have sent."""
 _PLACES_FOR_PROBES = 8
 
 Metadata = Mapping[str, str]
@@ -138,9 +139,8 @@ class _RelayedStream:
     """A controller's stream, which outlasts the relay's streams to leaders. None in a queue marks its end.
 
     `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before them.
-    `unread_since_s` is set while a message waits for the controller to read earlier messages. `taken` has the
-    positions of all parcels that the relay has taken. `passed_on` has the positions that it has given to the
-    controller and has yet to acknowledge.
+    `unread_bytes` is the size of the `responses`. `taken` has the positions of all parcels that the relay has
+    taken. `passed_on` has the positions that it has given to the controller and has yet to acknowledge.
     """
 
     bid: bytes | None = None
@@ -148,16 +148,15 @@ class _RelayedStream:
     is_owed_an_answer: bool = False
     primarys_id: int | None = None
     requests: asyncio.Queue[bytes | None] = field(default_factory=lambda: asyncio.Queue(1))
-    responses: asyncio.Queue[tuple[Sequence[bytes], Positions]] = field(
-        default_factory=lambda: asyncio.Queue(1)
-    )
+    responses: asyncio.Queue[tuple[Sequence[bytes], Positions]] = field(default_factory=asyncio.Queue)
+    unread_bytes: int = 0
+    has_read: asyncio.Event = field(default_factory=asyncio.Event)
     is_in_place: asyncio.Event = field(default_factory=asyncio.Event)
     has_ended: bool = False
     name: str = field(default_factory=lambda: secrets.token_hex(16))
     unconfirmed: deque[bytes] = field(default_factory=deque)
     unconfirmed_bytes: int = 0
     first_unconfirmed: int = 0
-    unread_since_s: float | None = None
     answered_bids: int = 0
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
     taken: MutableMapping[str, int] = field(default_factory=parcels.new_positions)
@@ -204,27 +203,18 @@ class _RelayedStream:
         return request
 
     async def pass_on(self, responses: Sequence[bytes], positions: Positions) -> None:
-        self.unread_since_s = time.monotonic()
-        try:
-            await self.responses.put((responses, positions))
-        finally:
-            self.unread_since_s = None
+        while self.unread_bytes >= _MOST_UNREAD_BYTES:
+            self.has_read.clear()
+            await self.has_read.wait()
+        self.responses.put_nowait((responses, positions))
+        self.unread_bytes += parcels.held_bytes(responses)
         parcels.advance(self.taken, positions)
 
     async def _wait_for_room(self) -> None:
-        """Wait until another packet-out can be kept.
-
-        Confirmations wait behind all that the controller has not read, and it may not read until it has sent.
-        So for a controller that has stopped reading, the oldest packet is taken as confirmed.
-        """
+        """Wait until another packet-out can be kept. Only a leader's confirmation makes room."""
         while len(self.unconfirmed) >= _MOST_UNCONFIRMED or self.unconfirmed_bytes >= _MOST_UNCONFIRMED_BYTES:
-            if self.unread_since_s is not None and time.monotonic() > self.unread_since_s + _LONGEST_UNREAD_S:
-                self.confirm(self.first_unconfirmed + 1)
-                continue
             self.has_room.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_RETRY_AFTER_S):
-                    await self.has_room.wait()
+            await self.has_room.wait()
 
 
 class Relay:
@@ -501,6 +491,8 @@ async def _speak(call: Call, session: _RelayedStream) -> None:
         responses, positions = await session.responses.get()
         for response in responses:
             await calls.send(call, response)
+        session.unread_bytes -= parcels.held_bytes(responses)
+        session.has_read.set()
         if positions:
             session.passed_on.update(positions)
             session.has_passed_on.set()
