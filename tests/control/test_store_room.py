@@ -2,11 +2,12 @@
 
 import random
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from tasuki.control.persistence.store_room import require_room, require_room_for_version
-from tasuki.errors import QuotaError
+from tasuki.errors import QuotaError, UnavailableError
 from tasuki.rollout import Version, version_key
 from tasuki.store import Usage, campaign, open_store
 from tasuki.values.digests import digest
@@ -57,3 +58,12 @@ async def test_cells_for_a_backup_need_room_for_their_checkpoint_too(term):
     require_room(term, None, 12 * MIB, in_the_ledger=True)
     with pytest.raises(QuotaError):
         require_room(term, None, 18 * MIB, in_the_ledger=True)
+
+
+async def test_what_was_written_since_the_last_measurement_counts_although_it_is_deleted(term, monkeypatch):
+    """Until a compaction, etcd keeps it as history."""
+    monkeypatch.setattr(term._store, "usage", AsyncMock(side_effect=UnavailableError))
+    await term.put_blobs(blobs_of(MIB).values())
+    for _ in range(2):
+        await term.sweep_blobs(set)
+    assert term.used_bytes < MIB < term.peak_bytes

@@ -13,3 +13,8 @@ Random operations on a small disk then found two more ways to fill it, in half o
 **Cost.** Deleted data is no longer overwritten. It stays in free pages for about a second, and then in the file system's free blocks.
 
 **Found by.** A model that wrote none of the code.
+
+## The same operations on etcd
+
+On an etcd of 48 MB, for 25 s at full speed and three seeds, they raised the alarm 11 times, and the slowest operation took 5.9 s. What had been written and deleted since the last measurement was history that nobody counted.
+With that in `peak_bytes` there were 3 alarms, and the slowest took 0.3 s. Holding checkpoints to the same figure gained nothing (4 alarms), and was dropped. The rest is probably gaps in etcd's file, since a defragmentation cleared each. No leader was lost.

@@ -60,6 +60,7 @@ class Fence:
         self.epoch = head.epoch
         self.ended = asyncio.Event()
         self.needs_relief = False
+        self.written_bytes = 0
         self._store = store
         self._head = head
         self._give_up_s = give_up_s
@@ -72,6 +73,7 @@ class Fence:
         async with self._turn:
             head = replace(self._head, writes=self._head.writes + 1, needs_relief=self.needs_relief)
             await self._advance(head, write)
+            self.written_bytes += sum(map(len, write.puts.values()))
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
         return await self._persist(lambda: self._store.scan(keys, keys_only=keys_only))

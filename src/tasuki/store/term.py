@@ -48,7 +48,7 @@ class LeaderTerm:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._next_confirmation: asyncio.Task[None] | None = None
         self._confirming = asyncio.Lock()
-        self._unfinished_bytes = 0
+        self._unfinished_bytes = self._written_when_measured_bytes = 0
         self._callers = 0
         self._last_callers = 0
 
@@ -151,7 +151,9 @@ class LeaderTerm:
 
         That is during a checkpoint, either the one under way or the next, and with all unfinished writes.
         """
-        measured_bytes = self.usage.used_bytes + self.checkpoint_bytes
+        # What a write replaces keeps its room until a compaction, and only a measurement shows that.
+        unmeasured_bytes = self._fence.written_bytes - self._written_when_measured_bytes
+        measured_bytes = self.usage.used_bytes + unmeasured_bytes + self.checkpoint_bytes
         second_copy_bytes = max(self._ledger.checkpoint_bytes, self._ledger.outgoing_bytes)
         counted_bytes = self._blobs.total_bytes + self._ledger.stored_bytes + second_copy_bytes
         return max(measured_bytes, counted_bytes) + self._unfinished_bytes
@@ -230,7 +232,9 @@ class LeaderTerm:
 
     async def _measure(self) -> None:
         with suppress(UnavailableError):
+            written_bytes = self._fence.written_bytes
             self._note_usage(await self._store.usage())
+            self._written_when_measured_bytes = written_bytes
 
     def _note_usage(self, usage: Usage) -> None:
         self.usage = usage
