@@ -17,7 +17,10 @@ async def test_a_write_that_a_packet_has_shown_outlasts_the_power(counting, monk
     rig = await counting()
     monkeypatch.setattr(core, "_SYNC_AFTER_S", 3600)  # The power fails before the next sync is due.
     await counted(rig, 10)
-    on_disk = {name: (file := tmp_path / name / "cells").read_bytes()[: synced[file.stat().st_ino]] for name in HOLDERS}
+    on_disk = {
+        name: (file := tmp_path / name / "cells").read_bytes()[: synced[file.stat().st_ino]]
+        for name in HOLDERS
+    }
     sums = []
     for name in HOLDERS:
 
