@@ -64,3 +64,14 @@ def test_state_keeps_its_meaning_and_its_names(rig, name, vni, first_edit):
         lab.switch.deploy(**lab.stored.keys(PLAIN, SOURCE))
         lab.check(PLAIN)
     assert opening.FAULT not in [event.kind for event in rig.client.events()]
+
+
+def test_the_names_outlast_an_undelete_and_the_edit_after_it(rig):
+    with ExitStack() as stack:
+        host = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        host.bind(("127.0.0.1", 0))
+        rig.client.delete("live")
+        rig.client.undelete("live")
+        lab = Lab(Switch(rig, "live", 1000, host, stack), stored())
+        lab.switch.deploy(**lab.stored.keys(edited("wider"), SOURCE))
+        assert {each: lab.id(*each) for each in IDS} == IDS

@@ -10,6 +10,7 @@ from tests.p4runtime.test_externs import row
 from tests.p4runtime.test_keeping import instances, met, rates, submit, write
 from tests.p4runtime.test_merging import PLAIN, reconcile, write_a_group
 from tests.p4runtime.test_replication import session
+from tests.p4runtime.test_truthfulness import HOST, cell
 from tests.support import externs, language
 from tests.support.p4runtime import INSERT, MODIFY, frame
 from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, Met, Shape, route, rule
@@ -205,3 +206,18 @@ def test_a_restore_that_would_lose_cells_is_refused_until_that_is_accepted(new_s
     assert "store restore` with `--accept-loss" in " ".join((refused.stdout + refused.stderr).split())
     backup.restore("--accept-loss")
     assert routes_met(switch, 1) == [11]
+
+
+def test_a_backup_brings_a_gone_deployments_cells_and_counts_and_says_that_later_ones_may_lack(
+    switch, tmp_path
+):
+    client = switch.rig.client
+    assert switch.primary().write((INSERT, HOST), (MODIFY, cell(9))) == ["OK"] * 2
+    switch.mark_of(frame(1))
+    arrays = client.registers(switch.name)[0].cells, client.counters(switch.name).arrays
+    backup = Backup(switch, tmp_path)
+    client.delete(switch.name)
+    backup.restore()
+    assert all(arrays)
+    assert (client.registers(switch.name)[0].cells, client.counters(switch.name).arrays) == arrays
+    assert (switch.status().register_losses, client.counters(switch.name).losses) == (1, 1)

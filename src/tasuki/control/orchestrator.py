@@ -22,6 +22,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.guarding import carry_out_guards
 from tasuki.control.leading.deleting import empty_the_trash
 from tasuki.control.leading.forgetting import forget_counts
+from tasuki.control.leading.last_arrays import save_last_arrays
 from tasuki.control.leading.leader import FabricChangedError, Leader
 from tasuki.control.p4runtime import P4RuntimeServer, expire_unheard_packet_ins
 from tasuki.control.persistence import ledger, lineage, opening
@@ -216,6 +217,7 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
         tasks.create_task(record_silent_machines(leader, server.settings, server.machines_heard_s))
         tasks.create_task(forget_counts(leader))
         tasks.create_task(empty_the_trash(leader))
+        tasks.create_task(save_last_arrays(leader))
         tasks.create_task(carry_out_guards(server, leader))
         tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()

@@ -318,6 +318,8 @@ def _forget(situation: Situation) -> None:
             continue
         if any(ended_routes.admitting_racks(situation, each) for each in remaining):
             continue
+        if state.awaits_arrays_of(deployment):
+            continue
         del state.deployments[deployment.id]
         for generation in remaining:
             del state.generations[generation.number]

@@ -26,7 +26,7 @@ def delete(
         bool, typer.Option("--purge", help="Keep nothing for `undelete`, even if it is deleted already.")
     ] = False,
 ) -> None:
-    """Remove a deployment, with its history, counters and registers. `undelete` works for a day.
+    """Remove a deployment, with its history. `undelete` works for a day.
 
     Example:
       tasuki delete firewall
@@ -40,7 +40,7 @@ def delete(
         return [each.expires_s for each in client.deleted() if each.name in names]
 
     if not yes and sys.stdin.isatty():
-        loss = "all that it has" if purge else "its history, registers and counters"
+        loss = "all that it has" if purge else "its history"
         typer.confirm(
             f"This ends the traffic of {name}, and destroys {loss}. Delete it?", abort=True, err=True
         )
@@ -68,7 +68,7 @@ def undelete(
     wait: Wait = False,
     timeout_s: Timeout = 300,
 ) -> None:
-    """Undo a deletion of the last day, with the rows. Exits with 3 if it no longer fits.
+    """Undo a deletion of the last day, with rows, registers and counters. Exits with 3 if it no longer fits.
 
     Examples:
       tasuki undelete

@@ -23,7 +23,9 @@ from tasuki.entries.items import encode
 from tasuki.entries.merging import writes_in
 from tasuki.errors import InputError
 from tasuki.rollout import Deployment, Submission
+from tasuki.rollout.intent.comebacks import inheritance_of_first
 from tasuki.rollout.model.deletion_records import Remains
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.values.digests import digest
 from tasuki.writes import KeptEntries
 from tasuki.writes.replaying import replay
@@ -38,6 +40,7 @@ class SavedEntries:
     submission: Submission
     remains: Remains
     known: Deployment | None
+    inheritance: Inheritance
 
     async def put_into(self, outcome: MergeOutcome) -> MergeOutcome:
         """Complete the merge of a version that keeps none of the present entries."""
@@ -63,7 +66,7 @@ class SavedEntries:
         has_sessions = any(contents.spaces[space] for space in sessions)
         clones = frozenset(space.name for space in sessions if has_sessions)
         kept = KeptEntries(lineage, encoded_catalog, clones)
-        document = replace(outcome.document, kept=kept, restored_presets=version.given_presets)
+        document = replace(outcome.document, kept=kept, saved_inheritance=self._saved_inheritance)
         change = replace(
             outcome.change,
             file=version.file,
@@ -80,6 +83,14 @@ class SavedEntries:
         written = await blobs.get(remains.written_rows) if remains.written_rows else b""
         stored = await blobs.get_with_texts(remains.version.document)
         return await run(partial(entries_of_schema_7, document.request.name, stored, written), self._tenant)
+
+    @property
+    def _saved_inheritance(self) -> Inheritance:
+        """A deployment that exists keeps its own arrays. The presets are restored as for an undo."""
+        arrays = (
+            self.inheritance if self.known else inheritance_of_first(self.remains, self.submission.fresh_id)
+        )
+        return replace(arrays, restored_presets=self.remains.version.given_presets)
 
     @property
     def _tenant(self) -> str | None:

@@ -27,6 +27,7 @@ from tasuki.rollout import (
     Draft,
     State,
 )
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.store import LeaderTerm
 from tasuki.writes import KeptEntries
 
@@ -41,8 +42,7 @@ class EditDocument:
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong. Before any of that, `trial` is
     shown the document, with its `merged_rows` if it keeps entries. Any result but None is the answer.
-    A worker may have a `head_start` on compiling it. One that is brought back has `restored_presets`, as an
-    `Inheritance` has for an undo.
+    A worker may have a `head_start` on compiling it. One that is brought back has a `saved_inheritance`.
     """
 
     body: bytes
@@ -56,7 +56,7 @@ class EditDocument:
     revise: "Callable[[EditDocument, Compiled], Awaitable[EditDocument | None]] | None" = None
     trial: "Callable[[EditDocument], Awaitable[object]] | None" = None
     head_start: HeadStart | None = None
-    restored_presets: str | None = None
+    saved_inheritance: Inheritance | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,10 +113,8 @@ class Documents:
         if document and document.request.digest != job.document:
             document = None  # A request that makes room has other deployments split too.
         is_submitted = document is not None
-        if document and document.restored_presets is not None:
-            job = replace(
-                job, inheritance=replace(job.inheritance, restored_presets=document.restored_presets)
-            )
+        if document and document.saved_inheritance:
+            job = replace(job, inheritance=document.saved_inheritance)
         with self.blobs.reading(self.state()):
             earlier = {}
             for digest in blobs_needed(job):

@@ -1,7 +1,7 @@
 """One deployment out of a backup, in the form in which a leader takes it."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -9,8 +9,9 @@ from tasuki.control.recovery import state_of
 from tasuki.entries import Catalog
 from tasuki.entries.items import encode
 from tasuki.errors import InputError, NotFoundError
-from tasuki.rollout.intent.comebacks import release_to_keep, remains_of
-from tasuki.rollout.model.deletion_records import Remains
+from tasuki.rollout.intent.comebacks import arrays_in, release_to_keep, remains_of
+from tasuki.rollout.model.deletion_records import Remains, SavedArrays
+from tasuki.rollout.model.run_states import RunState
 from tasuki.store import Backup, BackupBlobs
 from tasuki.values.digests import digest
 from tasuki.writes import log
@@ -34,6 +35,8 @@ class Parcel:
                 raise InputError("The body's blobs are not those that it names.")
             Catalog.schema_in(parcel.blobs.get(parcel.remains.catalog, b""))
             SavedLog.decode(parcel.blobs.get(parcel.remains.log, b""))
+            if parcel.remains.arrays:
+                msgspec.msgpack.decode(parcel.blobs[parcel.remains.arrays], type=SavedArrays)
         except msgspec.DecodeError as error:
             raise InputError(f"The body is no deployment from a backup: {str(error)[:200]}.") from None
         return parcel
@@ -51,5 +54,9 @@ async def parcel_of(copy: Backup, name: str) -> Parcel:
     saved = compacted(encode(SavedLog.of(written, release_to_keep(state, deployment).build.lineage)))
     if (remains := remains_of(state, deployment, digest(saved))) is None:
         raise NotFoundError(f"The backup lacks the document of the version of {name} that served.")
-    found = {each: await blobs.get_blob(each) for each in remains.blobs - {remains.log}}
-    return Parcel(remains, found | {remains.log: saved})
+    made = {remains.log: saved}
+    if remains.arrays is None:  # Only a stopped cluster's backup is known to have the last packet's writes.
+        is_final = deployment.run_state is RunState.STOPPED
+        arrays = encode(arrays_in(state, remains, has_all_cells=is_final, has_all_counts=is_final))
+        remains, made[digest(arrays)] = replace(remains, arrays=digest(arrays)), arrays
+    return Parcel(remains, {each: await blobs.get_blob(each) for each in remains.blobs - made.keys()} | made)

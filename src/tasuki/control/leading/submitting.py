@@ -69,9 +69,8 @@ class _Request:
         if isinstance(merged, Refusal):
             return merged, self.document
         if comeback:
-            merged = await SavedEntries(self.leader, self.submission, comeback.remains, known).put_into(
-                merged
-            )
+            saved = SavedEntries(self.leader, self.submission, comeback.remains, known, job.inheritance)
+            merged = await saved.put_into(merged)
         self._merged, document = merged, merged.document
         verdict = await self.document.trial(document) if self.document.trial else None
         return Prepared(document.request.digest, merged.change) if verdict is None else verdict, document

@@ -1,7 +1,11 @@
 """Deleted deployments that can still be brought back, by name. Only a name's latest deletion is kept."""
 
+from dataclasses import replace
+
 from tasuki.errors import NotFoundError
-from tasuki.rollout.model.deletion_records import Deleted
+from tasuki.rollout.model.deletion_records import Deleted, Remains
+from tasuki.rollout.model.deployment_records import Deployment
+from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
@@ -39,6 +43,20 @@ def put(draft: State, name: str, deleted: Deleted, *, most_bytes: int) -> None:
 def forget(draft: State, name: str) -> None:
     if name in draft.trash:
         del draft.trash[name]
+
+
+@mapped
+def awaiting_arrays(deleted: Deleted) -> Remains | None:
+    return deleted.remains if deleted.remains.arrays is None else None
+
+
+def add_arrays(
+    draft: State, deployment: Deployment, arrays: str, stored_bytes: int, *, most_bytes: int
+) -> None:
+    if draft.awaits_arrays_of(deployment):
+        deleted = draft.trash[deployment.name]
+        whole = replace(deleted, remains=replace(deleted.remains, arrays=arrays), stored_bytes=stored_bytes)
+        put(draft, deployment.name, whole, most_bytes=most_bytes)
 
 
 def purge(given: Situation, tenant: str | None, name: str, author: str) -> State:

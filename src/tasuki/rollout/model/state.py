@@ -391,6 +391,11 @@ class State:
         coming, serving = self.next_release(deployment), self.release(deployment.serving)
         return coming is not None and (serving is None or serving.version != coming.version)
 
+    def awaits_arrays_of(self, deployment: Deployment) -> bool:
+        """Say whether a deleted deployment's registers and counters have yet to be read, and so must stay."""
+        remains = deleted.remains if (deleted := self.trash.get(deployment.name)) else None
+        return remains is not None and remains.arrays is None and remains.deployment.id == deployment.id
+
     def releases_of(self, deployment: Deployment) -> list[Release]:
         """List the releases that hold room: the one that serves first, and the target last."""
         serials = dict.fromkeys((deployment.serving, deployment.interim, deployment.target))

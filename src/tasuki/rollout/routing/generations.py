@@ -118,14 +118,15 @@ def _is_catching_up(situation: Situation, deployment: Deployment, pending: Gener
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
     if pending.release is not None:
         situation.change_run_state(deployment, RunCause.ROUTED)
-    keeping.pass_on(
-        situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
-    )
+    is_deletion = pending.release is None and situation.state.awaits_arrays_of(deployment)
+    declaring = situation.state.release(deployment.serving if is_deletion else pending.release)
+    keeping.pass_on(situation, situation.state.current(deployment.id), pending, declaring)
     moment = last_counts.latest_moment(situation) if pending.invited else None
     situation.update_generation(pending, stage=Stage.COMMITTED, committed_after=moment)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)
-    forget_saved_cells(situation.state, deployment, spared=_declared_registers(situation, pending))
+    if not is_deletion:
+        forget_saved_cells(situation.state, deployment, spared=_declared_registers(situation, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
         outages_end_s = (

@@ -9,6 +9,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Annotated
 
+import msgspec
 from fastapi import APIRouter, Query, Request
 
 from tasuki import api
@@ -21,13 +22,14 @@ from tasuki.control.http.routes.submissions import (
     read_document,
     scoped_key,
 )
+from tasuki.control.leading import last_arrays
 from tasuki.control.leading.parcels import Parcel
-from tasuki.control.persistence.store_room import require_room_for_version
+from tasuki.control.persistence.store_room import require_room, require_room_for_version
 from tasuki.errors import ConflictError, ForbiddenError
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.rollout.intent import tenancy, trash
-from tasuki.rollout.model.deletion_records import Comeback, Remains
+from tasuki.rollout.model.deletion_records import Comeback, Remains, SavedArrays
 
 _HOW_TO_ACCEPT = "To give that up, run `tasuki store restore` with `--accept-loss`."
 
@@ -69,12 +71,13 @@ async def purge_deleted(name: str, context: Context) -> None:
 async def undo_deletion(
     name: str, context: Context, idempotency_key: IdempotencyKey = None
 ) -> api.Acknowledgement:
-    """Deploy it again as it was, with its rows. Registers and counters begin afresh."""
+    """Deploy it again as it was, with its rows, registers and counters."""
     name = context.full_name(name)
 
     async def in_turn() -> api.Acknowledgement:
         if answer := answer_to_a_copy(context, name, idempotency_key):
             return answer
+        await last_arrays.until_saved(context.leader, name)
         now = context.leader.situation()
         deleted = trash.find(now, context.tenant, name)
         if now.state.named(name):
@@ -133,6 +136,10 @@ async def _bring_back(
         )
 
     known = leader.state.named(name)
+    if known is None and remains.arrays:
+        saved = await leader.blobs.get(remains.arrays)
+        require_room(leader.term, owner or None, len(saved), in_the_ledger=True)
+        comeback = replace(comeback, arrays=msgspec.msgpack.decode(saved, type=SavedArrays))
     pauses = known is None and remains.deployment.paused and remains.deployment.serving is None
     is_held = pauses or bool(known and known.paused and not known.is_paused_by_an_edit)
     request = context.keyed.request if context.keyed else ""
