@@ -60,17 +60,17 @@ def test_rates_of_cells_and_of_rows_come_back(new_switch):
     assert delete_and_undo(switch).read(*wanted) == found
 
 
-@pytest.mark.parametrize("step", [1, -1])
-def test_sessions_and_the_order_of_equal_rows_come_back(new_switch, step):
+@pytest.mark.parametrize(("step", "clones"), [(1, (INGRESS_CLONE,)), (-1, (INGRESS_CLONE, EGRESS_CLONE))])
+def test_sessions_and_the_order_of_equal_rows_come_back(new_switch, step, clones):
     first, second = [rule(1, 3), rule(0, 4, mask=0)][::step]
-    switch = new_switch(**Shape(clones=(INGRESS_CLONE, EGRESS_CLONE)).keys(second, first))
+    switch = new_switch(**Shape(clones=clones).keys(second, first))
     client = switch.rig.client
     assert switch.primary().write((INSERT, session(1, 3))) == ["OK"]
     write(switch, delete=[second])
     write(switch, insert=[second])
     rows = client.entries(switch.name).table_entries
     delete_and_undo(switch)
-    assert instances(switch, INGRESS_CLONE, 2) == instances(switch, EGRESS_CLONE, 2) == [0, 3]
+    assert [instances(switch, each, 2) for each in clones] == [[0, 3]] * len(clones)
     assert client.entries(switch.name).table_entries == rows
     write(switch, insert=[rule(1, 5, mask=1)])
     assert met(switch, 1).rule == first["action_params"]["value"]

@@ -100,7 +100,8 @@ class SavedEntries:
 def _require_capacity(catalog: Catalog, contents: Contents) -> None:
     """Every write has fitted its table, so this refuses only a log that is another catalog's."""
     for space, held in contents.spaces.items():
-        if catalog.schema.can_hold(space) and len(held) > catalog.schema.capacity(space):
+        # A table may have more const entries than its size. A log has sessions for either pipeline.
+        if 0 < max(catalog.schema.capacity(space), len(catalog.base.get(space, ()))) < len(held):
             raise InputError(f"The saved entries do not fit {space}.")
 
 
