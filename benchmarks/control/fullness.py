@@ -28,7 +28,6 @@ import msgspec
 
 from benchmarks.control.edit_waits import TimedEdit, summary
 from benchmarks.creep.cluster import Cluster
-from benchmarks.creep.scale import RIDES
 from benchmarks.main_job.workloads import with_reprogramming
 from tasuki.client.files import read_deployment
 from tasuki.control.compiling.builds import compile_version
@@ -37,6 +36,7 @@ from tasuki.control.persistence import ledger
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.rollout import (
+    DEFAULT_POLICY,
     Compiled,
     CompileJob,
     Policy,
@@ -278,13 +278,10 @@ def main() -> None:
     parser.add_argument("--drained-for", type=float, default=0, metavar="S", help="after each grant")
     parser.add_argument("--reprogram-ms", type=int, default=1000, help="every switch's outage")
     parser.add_argument("--start", type=Path, help="a file that keeps the first versions for later runs")
-    parser.add_argument("--rides", choices=RIDES, default="all", help="the outages that are ridden out")
     parser.add_argument("--verbose", action="store_true", help="print every split and event")
     options = parser.parse_args()
     gc.disable()  # A collection would charge the leader for its workers' heaps.
-    cluster = FullFabric(
-        options.workload, RIDES[options.rides], options.reprogram_ms, is_verbose=options.verbose
-    )
+    cluster = FullFabric(options.workload, DEFAULT_POLICY, options.reprogram_ms, is_verbose=options.verbose)
 
     def play(title: str, files: list[Path], gap_s: float) -> None:
         waits = [f"    {line}" for line in summary(cluster.submit_all(files, gap_s), cluster.outage_s)]

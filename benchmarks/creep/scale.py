@@ -28,12 +28,6 @@ GIVE_UP_AFTER_S = 300.0
 REST_S = 7.0
 """Long enough for detours to end."""
 SMALL_TABLES = 12
-RIDES = {
-    "all": DEFAULT_POLICY,
-    "no-drains": replace(DEFAULT_POLICY, rides_out_drains=False),
-    "no-registers": replace(DEFAULT_POLICY, rides_out_with_registers=False),
-    "none": replace(DEFAULT_POLICY, rides_out_drains=False, rides_out_reprogramming=False),
-}
 FIRST_RANK = 30
 """The programs of the ranks before it would each nearly fill a link."""
 
@@ -127,13 +121,12 @@ def main() -> None:
     parser.add_argument("--burst", type=int, default=60, help="so many edits at once, afterwards")
     parser.add_argument("--no-drain", action="store_true")
     parser.add_argument("--paced", action="store_true", help="as if the fabric carried much traffic")
-    parser.add_argument("--rides", choices=RIDES, default="all", help="the outages that are ridden out")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     gc.disable()  # A collection would charge the leader for its workers' heaps.
     rng = random.Random(options.seed)
     fabric = clos(pods=options.pods, racks=16, planes=4, spines=30, model=replace(RMT, reprogram_ms=1000))
-    policy = replace(RIDES[options.rides], answer_within_s=GIVE_UP_AFTER_S)
+    policy = replace(DEFAULT_POLICY, answer_within_s=GIVE_UP_AFTER_S)
     cluster = Cluster(fabric, replace(policy, pace_above_pps=0) if options.paced else policy)
     chains = draw_programs(rng, fabric, options.programs, small=options.small)
     steady = rng.choices(range(len(chains)), k=options.edits)

@@ -14,7 +14,7 @@ from functools import partial
 
 from benchmarks.registers.stages import Stages
 
-from . import operations, rides
+from . import detours, operations
 from .cluster import Api, Processes
 from .machines import CONTROL_MACHINES, NODE_MACHINES
 from .record import Recorder
@@ -35,8 +35,8 @@ PHASES = {
     "stops": ("stops",),
     "power": ("power",),
     "lasting": ("lasting", "drains"),
-    "rides": ("rides",),
-    "ridden-drains": ("ridden-drains",),
+    "detours": ("detours",),
+    "detoured-drains": ("detoured-drains",),
     "members": ("members",),
     "mass": ("mass",),
     "overload": ("control",),
@@ -52,7 +52,7 @@ LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything w
 DRAIN_WITHIN_S = 60
 SAID_OFF_AFTER_S, GIVEN_UP_AFTER_S, AWAY_S = 15, 60, 100
 MOST_AT_ONCE = 80
-RIDE_VICTIMS = ("switch", "switch", "backup", "backup", "member", "rack", "leader", "loader", "proxy")
+DETOUR_VICTIMS = ("switch", "switch", "backup", "backup", "member", "rack", "leader", "loader", "proxy")
 
 
 @dataclass(frozen=True)
@@ -109,12 +109,12 @@ class Saboteur:
             "operations": [self._operate],
             "refits": [self._refit],
             "drains": [self._drain],
-            "rides": [partial(self._spoil_a_reprogramming, victim) for victim in RIDE_VICTIMS],
+            "detours": [partial(self._spoil_a_reprogramming, victim) for victim in DETOUR_VICTIMS],
             "members": [
-                partial(self._spoil_a_reprogramming, victim, rides.is_without_a_member)
+                partial(self._spoil_a_reprogramming, victim, detours.has_registers)
                 for victim in ("switch", "member", "member", "backup")
             ],
-            "ridden-drains": [partial(self._spoil_a_drain, victim) for victim in (*RIDE_VICTIMS, "", "")],
+            "detoured-drains": [partial(self._spoil_a_drain, victim) for victim in (*DETOUR_VICTIMS, "", "")],
             "mass": [self._mass],
             "stops": [self._stop, self._halt, self._stop_with_a_rack_out],
             "power": [self._lose_power],
@@ -366,33 +366,33 @@ class Saboteur:
             self._fail("drained", "wipe", drained, 2)
         time.sleep(4)
 
-    def _spoil_a_reprogramming(self, victim: str, is_wanted: rides.Aim = lambda *_: True) -> None:
-        with rides.following(self.processes, self.recorder) as stages:
-            self._spoil_a_ride(stages, victim, self.rng.choice(rides.STEPS), is_wanted)
+    def _spoil_a_reprogramming(self, victim: str, is_wanted: detours.Aim = lambda *_: True) -> None:
+        with detours.following(self.processes, self.recorder) as stages:
+            self._spoil_a_detour(stages, victim, self.rng.choice(detours.STEPS), is_wanted)
 
     def _spoil_a_drain(self, victim: str) -> None:
         """Drains a switch that carries packets, and powers it off at once, unless it is the victim."""
         carrying = {name for route in self._routes()["routes"] if route["share"] for name in route["path"]}
         switch = self.rng.choice(sorted(carrying.intersection(self.processes.named("switch"))))
-        with rides.following(self.processes, self.recorder) as stages, ThreadPoolExecutor(1) as pool:
-            step = self.rng.choice(rides.STEPS[:-1])
-            fault = pool.submit(self._spoil_a_ride, stages, victim, step, lambda _, out: out == switch)
+        with detours.following(self.processes, self.recorder) as stages, ThreadPoolExecutor(1) as pool:
+            step = self.rng.choice(detours.STEPS[:-1])
+            fault = pool.submit(self._spoil_a_detour, stages, victim, step, lambda _, out: out == switch)
             with self._drained([switch], allow_drops=False) as drained:
                 if drained and victim != "switch":
                     self._fail("drained", "wipe", drained, 1)
             fault.result()
 
-    def _spoil_a_ride(self, stages: Stages, victim: str, step: str, is_wanted: rides.Aim) -> None:
+    def _spoil_a_detour(self, stages: Stages, victim: str, step: str, is_wanted: detours.Aim) -> None:
         leader, racks = self.api.get("/v1/cluster")["leader"], self.processes.named("endpoint")
         how, hold_s = self.rng.choice(["kill", "pause"]), self.rng.choice([0.3, 1.2, 2, 4])
-        if not (found := rides.await_step(stages, step, self.rng, is_wanted)):
+        if not (found := detours.await_step(stages, step, self.rng, is_wanted)):
             return
         generation, switch = found
-        members = rides.members_of(generation) if victim == "member" else ()
-        staying = sorted(set(members or generation["backups"] or generation["carrying"]) - {switch, *racks})
+        members = detours.members_of(generation) if victim == "member" else ()
+        staying = sorted(set(members or generation["carrying"]) - {switch, *racks})
         if victim in ("backup", "member") and not staying:
             return
-        self.recorder.note("aim", victim=victim, step=step, switch=switch, rider=generation, at=time.time())
+        self.recorder.note("aim", victim=victim, step=step, switch=switch, detour=generation, at=time.time())
         if victim in ("switch", "backup", "member"):
             self._fail("switch", how, [switch if victim == "switch" else self.rng.choice(staying)], hold_s)
         elif victim == "rack":
@@ -402,8 +402,8 @@ class Saboteur:
             self._fail("leader", how, [leader], hold_s)
         elif victim:
             at, is_loader = time.time(), victim == "loader"
-            struck = rides.loaders(self.processes) if is_loader else rides.proxies(self.processes, leader)
-            rides.strike(struck, how, hold_s)
+            struck = detours.loaders(self.processes) if is_loader else detours.proxies(self.processes, leader)
+            detours.strike(struck, how, hold_s)
             times = {"at": at, "struck": at, "until": time.time()}
             self.recorder.note("fault", role=victim, how=how, names=[], processes=len(struck), **times)
 

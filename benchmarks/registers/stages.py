@@ -87,8 +87,7 @@ def _describe(generation: Generation) -> Note:
             for register, holders in routing.holders.items()
         },
         "carrying": sorted(routing.carrying),
-        "absences": {switch: bool(each.grant) for switch, each in generation.absences.items()},
-        "backups": sorted(generation.ride.carrying - routing.carrying) if generation.ride else [],
+        "missing": sorted(generation.missing),
     }
 
 

@@ -8,7 +8,8 @@ import pytest
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.forwarding.entries import NextHop
-from tasuki.place import Chain, Network, Occupancy, Outage, PacketGraph, Routing, route
+from tasuki.place import Chain, Network, Occupancy, Outage, Routing, route
+from tests.place.on_backups import PacketGraph
 from tests.simulator import tenants
 
 

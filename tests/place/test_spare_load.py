@@ -2,8 +2,9 @@
 
 from itertools import pairwise
 
-from tasuki.place import TOLERANCE_MBPS, PacketGraph, writes_mbps
+from tasuki.place import TOLERANCE_MBPS
 from tests.place.chains import chain_of, placed, routed, segment
+from tests.place.on_backups import PacketGraph, writes_mbps
 from tests.place.test_arbiters import COUNTING, THREE_MACHINES
 
 RACKS = ["pod0-rack0", "pod1-rack0"]

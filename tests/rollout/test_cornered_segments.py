@@ -1,4 +1,4 @@
-"""On a full fabric a drain waits only for the segments that would be left with too few copies."""
+"""On a full fabric the segments that a drain would leave with too few copies get room first."""
 
 import string
 
@@ -27,13 +27,21 @@ def lacking_a_spare(world: Scenario) -> set[str]:
     return {name for name in world.leader.state.deployments if len(hosts(world, name)) < 2}
 
 
-def corner_a(world: Scenario) -> tuple[str, ...]:
+def corner_a(world: Scenario, *, allow_drops: bool = True) -> tuple[str, ...]:
     drained = hosts(world, "a")
-    world.change(intent.request_maintenance, "m", drained, "operator", allow_drops=False)
+    world.change(intent.request_maintenance, "m", drained, "operator", allow_drops=allow_drops)
     return drained
 
 
-def test_a_cornered_segment_takes_the_place_of_a_spare_which_returns_after_the_drain():
+def test_without_allow_drops_a_drain_takes_no_last_spare_from_another_deployment():
+    world = without_room()
+    corner_a(world, allow_drops=False)
+    world.until(lambda: progress(world).state == "blocked", within_s=60)
+    assert not lacking_a_spare(world)
+    world.expect_nothing_lost()
+
+
+def test_with_allow_drops_a_cornered_segment_takes_the_place_of_a_spare_which_returns_after_the_drain():
     world = without_room()
     drained = corner_a(world)
     world.until(lambda: progress(world).state == "ready", within_s=5)
@@ -57,22 +65,21 @@ def test_a_deployment_that_lacks_a_spare_can_still_change_its_entries():
 def test_no_registers_standby_is_displaced():
     world = without_room(stateful=string.ascii_lowercase[1:])
     corner_a(world)
-    world.until(lambda: progress(world).state == "blocked", within_s=60)
+    world.until(lambda: progress(world).state == "ready", within_s=60)
     assert not lacking_a_spare(world)
-    world.expect_nothing_lost()
 
 
 def test_no_copy_within_min_copies_is_displaced():
     world = without_room(min_copies=2)
     corner_a(world)
-    world.until(lambda: progress(world).state == "blocked", within_s=60)
+    world.until(lambda: progress(world).state == "ready", within_s=60)
     assert not lacking_a_spare(world)
 
 
 def test_the_dry_run_names_who_would_lack_a_spare_and_the_fullest_links():
     world = without_room()
     forecast = world.answer(
-        world.leader.ask(reconciler.DryRunDrain("m", hosts(world, "a"), allow_drops=False))
+        world.leader.ask(reconciler.DryRunDrain("m", hosts(world, "a"), allow_drops=True))
     )
     assert not forecast.blocked and not lacking_a_spare(world)
     assert {link for each in forecast.fullest_links for link in each.ends}.isdisjoint(forecast.drained)

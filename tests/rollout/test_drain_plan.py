@@ -4,17 +4,15 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
-import pytest
-
-from tasuki.rollout import AdminState, Policy, intent, maintenance_progress
+from tasuki.rollout import AdminState, intent, maintenance_progress
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_maintenance import drain
 
 
-def with_a_shared_switch(*, may_ride: bool = False) -> tuple[Scenario, str]:
+def with_a_shared_switch() -> tuple[Scenario, str]:
     """The switch has a copy of `a`, and the routes of `b` only cross it."""
     fabric = small_clos(pods=5, racks=6, model=replace(MODEL, reprogram_ms=3000))
-    cluster = Scenario(fabric, Policy(rides_out_drains=may_ride))
+    cluster = Scenario(fabric)
     cluster.deploy("b", "x")
     crossed = cluster.leader.state.current("b").routing.carrying - hosts(cluster, "b")
     shared = min(crossed & cluster.fabric.switches.keys())
@@ -67,9 +65,8 @@ def test_a_detour_ahead_of_a_drain_ends_when_the_request_is_withdrawn():
     cluster.expect_nothing_lost()
 
 
-@pytest.mark.parametrize("may_ride", [False, True])
-def test_no_flow_is_cut_off_ahead_of_a_drain_that_will_be_blocked(may_ride):
-    cluster, shared = with_a_shared_switch(may_ride=may_ride)
+def test_no_flow_is_cut_off_ahead_of_a_drain_that_will_be_blocked():
+    cluster, shared = with_a_shared_switch()
     ask_for(cluster, shared, *cluster.fabric.endpoints[max(cluster.fabric.endpoints)].switches)
     request = cluster.leader.state.maintenance["m"]
     cluster.until(lambda: shared not in hosts(cluster, "a"))

@@ -1,21 +1,19 @@
-"""What one failure costs a deployment that is on its backups."""
+"""One failure stops no flow, even with no leader, while planned work has a switch out."""
 
 from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import Policy
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_drains_end import kill_for_good
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_partitions import idle
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
-def deployed(*, grants_hosts_early: bool = False) -> tuple[Scenario, tuple[str, ...]]:
+def deployed() -> tuple[Scenario, tuple[str, ...]]:
     fabric = small_clos(pods=3, spines=3, model=replace(MODEL, reprogram_ms=2500))
-    cluster = Scenario(fabric, Policy(grants_hosts_early=grants_hosts_early))
+    cluster = Scenario(fabric)
     build = cluster.build("a", "x")
     leaves = frozenset(switch for rack in fabric.endpoints.values() for switch in rack.switches)
     cluster.acknowledge("a", build, cluster.propose("a", build, leaves))
@@ -37,11 +35,10 @@ def arrive_with_no_leader(cluster: Scenario, victim: str) -> bool:
     return have_arrived
 
 
-@pytest.mark.parametrize("grants_hosts_early", [False, True])
-def test_packets_outlast_the_loss_of_a_host_with_no_leader_once_the_other_is_drained(grants_hosts_early):
-    cluster, (drained, other) = deployed(grants_hosts_early=grants_hosts_early)
+def test_packets_outlast_the_loss_of_a_host_with_no_leader_once_the_other_is_drained():
+    cluster, (drained, other) = deployed()
     assert drain(cluster, [drained]).state == "ready"
-    assert arrive_with_no_leader(cluster, other) or grants_hosts_early
+    assert arrive_with_no_leader(cluster, other)
 
 
 def test_the_loss_of_a_host_costs_only_time_although_an_edit_has_followed_the_others_drain():
@@ -57,7 +54,7 @@ def test_the_loss_of_a_host_costs_only_time_although_an_edit_has_followed_the_ot
 
 @pytest.mark.parametrize(
     "min_copies",
-    [2, pytest.param(1, marks=known_issue("A ride uses the backups up, and only a leader lays new ones."))],
+    [2, 1],
 )
 def test_backups_cover_the_loss_of_a_spine_with_no_leader_once_another_is_drained(min_copies):
     cluster = Scenario(small_clos(pods=3, spines=3))
@@ -67,9 +64,7 @@ def test_backups_cover_the_loss_of_a_spine_with_no_leader_once_another_is_draine
     cluster.settle()
 
     def spine_in_use() -> str:
-        current = cluster.leader.state.current("a")
-        carrying = current.ride.carrying if current.ride else current.routing.carrying
-        return min(spines & carrying - current.absences.keys())
+        return min(spines & cluster.leader.state.current("a").routing.carrying)
 
     assert drain(cluster, [spine_in_use()]).state == "ready"
-    expect_once_mended(arrive_with_no_leader(cluster, spine_in_use()))
+    assert arrive_with_no_leader(cluster, spine_in_use())

@@ -2,7 +2,7 @@
 
 from tasuki.rollout import intent
 from tasuki.rollout.operations.health import health_of
-from tests.rollout.scenario import Scenario
+from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_stops import start, stop
@@ -19,15 +19,14 @@ def deployed(segments: str = "x", **options) -> Scenario:
     return cluster
 
 
-def test_a_first_version_is_down_until_it_serves_and_an_edit_degrades_it_only_while_it_rides():
-    cluster = Scenario()
+def test_a_first_version_is_down_until_it_serves_and_an_edit_on_idle_switches_never_degrades_it():
+    cluster = Scenario(small_clos(pods=3, racks=4, spines=3))
     cluster.submit("a", "Xy")
     assert verdict(cluster) == ("down", {"not_serving"})
     cluster.settle()
     cluster.submit("a", "Zw")
     while cluster.deployment("a").live_version == 1 or len(cluster.leader.state.generations) > 1:
-        is_riding = cluster.leader.state.current("a").absences
-        assert verdict(cluster) == (("degraded", {"on_backups"}) if is_riding else ("healthy", set()))
+        assert verdict(cluster) == ("healthy", set())
         cluster.tick(cluster.send_packets)
 
 
@@ -47,8 +46,6 @@ def test_a_lost_copy_degrades_it_until_that_is_rebuilt():
 def test_a_drain_that_leaves_it_one_switch_from_an_outage_degrades_it():
     cluster = deployed()
     assert drain(cluster, ["w-leaf1"]).state == "ready"
-    assert verdict(cluster) == ("degraded", {"on_backups"})
-    cluster.settle()
     assert verdict(cluster) == ("degraded", {"single_failure"})
     cluster.change(intent.end_maintenance, "m", "operator")
     cluster.settle()

@@ -9,7 +9,7 @@ from msgspec import structs
 from tasuki.control import recovery
 from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, Policy, State, Totals, intent, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, State, Totals, intent, maintenance_progress, reconciler
 from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.counters import last_known
 from tasuki.rollout.model.totals import add_to_totals
@@ -261,8 +261,7 @@ def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():
 
 @pytest.mark.parametrize("seconds", [3, 15])
 def test_cells_outlast_a_pause_of_their_owner_while_its_standby_is_reprogrammed(seconds):
-    """The register gets a detour."""
-    cluster = slow_cluster("xY", reprogram_ms=2000, policy=Policy(rides_out_with_registers=False))
+    cluster = slow_cluster("xY", reprogram_ms=2000)
     cluster.wait(1)
     busy, owner = holders(cluster, "a:r1")
     reprogram(cluster, busy)
@@ -270,26 +269,6 @@ def test_cells_outlast_a_pause_of_their_owner_while_its_standby_is_reprogrammed(
     cluster.wait(seconds)
     wake(cluster, owner)
     expect_counting_to_go_on(cluster, "a:r1")
-    assert not losses(cluster)
-
-
-@pytest.mark.parametrize("seconds", [3, 15])
-def test_a_pause_of_an_owner_whose_standby_rides_out_undoes_only_the_writes_of_lost_packets(seconds):
-    cluster = slow_cluster("xY", reprogram_ms=2000)
-    cluster.wait(1)
-    busy, owner = holders(cluster, "a:r1")
-    reprogram(cluster, busy)
-    assert busy in cluster.leader.state.current("a").absences
-    fail(cluster, [owner], "pause")
-    failed_s = cluster.now_s
-    cluster.wait(seconds)
-    wake(cluster, owner)
-    cluster.settle()
-    lost = [packet for packet in cluster.promises.packets if not packet.delivered]
-    assert all(abs(packet.sent_s - failed_s) <= 1.01 for packet in lost)
-    seen = cluster.promises.seen["a:r1"]
-    assert len(seen) - seen[-1] <= sum(("a:Y1", "a:Y1") in packet.trail for packet in lost)
-    cluster.promises.check_histories(cluster.stored)
     assert not losses(cluster)
 
 

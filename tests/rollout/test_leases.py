@@ -110,7 +110,7 @@ def test_an_idle_lane_is_not_probed():
 def test_an_edit_holds_only_the_packets_of_one_round_trip(segments):
     send(cluster := serving(segments), 2)
     before = held_at_the_rack(cluster)
-    cluster.send_version("a", cluster.build("a", segments.replace("x", "z")))
+    on_spines(cluster, segments.replace("x", "z"))
     send(cluster, 6)
     assert is_live(cluster, "a")
     assert cluster.deployment("a").version == 2

@@ -55,15 +55,14 @@ def expect_no_shown_write_lost(cluster: Scenario) -> None:
     assert not cluster.leader.state.totals.get("a", Totals()).register_losses
 
 
-def amid_anothers_rollout(*, may_ride: bool = False) -> Scenario:
-    """A register that does not ride the outage out gets a detour."""
-    cluster = counting_on(three_hosts(), Policy(rides_out_with_registers=may_ride))
+def amid_anothers_rollout() -> Scenario:
+    cluster = counting_on(three_hosts())
     copies = set(holders(cluster))
     assert cluster.submit("b", "x", blocks=1, pps=1) is None
     never_alone_until(
         cluster, lambda: bool(copies & set(cluster.situation.switches_in(AdminState.REPROGRAMMING)))
     )
-    assert cluster.leader.state.current("a").absences if may_ride else has_a_cells_only_standby(cluster)
+    assert has_a_cells_only_standby(cluster)
     return cluster
 
 
@@ -75,17 +74,15 @@ def test_a_register_has_a_standby_throughout_another_deployments_rollout():
     expect_counting_to_go_on(cluster)
 
 
-@pytest.mark.parametrize("may_ride", [False, True])
-def test_a_register_outlasts_one_pause_while_another_deployment_is_rolled_out(may_ride):
-    cluster = amid_anothers_rollout(may_ride=may_ride)
+def test_a_register_outlasts_one_pause_while_another_deployment_is_rolled_out():
+    cluster = amid_anothers_rollout()
     cluster.fail_node(holders(cluster)[0], "pause", 20)
     cluster.wait(5)
     assert not cluster.leader.state.current("a").routing.stranded
 
 
-@pytest.mark.parametrize("may_ride", [False, True])
-def test_the_owners_crash_during_another_deployments_rollout_undoes_no_count(may_ride):
-    cluster = amid_anothers_rollout(may_ride=may_ride)
+def test_the_owners_crash_during_another_deployments_rollout_undoes_no_count():
+    cluster = amid_anothers_rollout()
     cluster.fail_node(holders(cluster)[0], "kill", 3)
     cluster.wait(5)
     expect_no_shown_write_lost(cluster)

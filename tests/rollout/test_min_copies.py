@@ -5,11 +5,11 @@ import pytest
 from tasuki.errors import InputError
 from tasuki.fabric.documents import dump_service, read_service
 from tasuki.place import Placement
-from tasuki.rollout import Policy, hosts_of
+from tasuki.rollout import hosts_of
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_bystanders import role, with_a_bystander
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
-from tests.rollout.test_riding_out import role, with_a_bystander
 
 PORTS = [{"port": 1, "endpoint": "rack", "vni": 1}]
 
@@ -26,14 +26,12 @@ class Watched(Scenario):
             self.fewest = min(self.fewest, *(len(set(hosts) - out) for hosts in current.hosts))
 
 
-@pytest.mark.parametrize(
-    ("min_copies", "is_early", "fewest"), [(1, True, 1), (2, True, 2), (1, False, 2), (2, False, 2)]
-)
-def test_no_policy_lets_a_drain_take_a_copy_that_is_asked_for(min_copies, is_early, fewest):
-    cluster = Watched(small_clos(pods=3, racks=4), Policy(grants_hosts_early=is_early))
+@pytest.mark.parametrize("min_copies", [1, 2])
+def test_a_drain_takes_no_copy_that_has_room_to_move(min_copies):
+    cluster = Watched(small_clos(pods=3, racks=4))
     cluster.deploy("a", "x", min_copies=min_copies)
     assert drain(cluster, hosts_of(cluster.situation, cluster.deployment("a"))[:1]).state == "ready"
-    assert cluster.fewest == fewest
+    assert cluster.fewest == 2
     cluster.expect_nothing_lost()
 
 

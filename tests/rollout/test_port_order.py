@@ -5,14 +5,12 @@ from functools import partial
 
 import pytest
 
-from tasuki.rollout.draining import boarding
+from tasuki.rollout import AdminState
 from tasuki.rollout.hardware import machines
-from tasuki.rollout.model.records import MachineRecord
-from tasuki.rollout.view.jobs import run_here
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_bystanders import routes
 from tests.rollout.test_partitions import idle, whole_rack
-from tests.rollout.test_riding_out import role, routes, with_a_bystander
 from tests.simulator.ports import HostPromises, say_goodbye
 
 RACKS = sorted(small_clos(pods=3).endpoints)
@@ -170,8 +168,8 @@ def send_one_flow(cluster: Scenario) -> None:
 
 
 @pytest.mark.parametrize("away_s", [0.2, 0.3, 0.4])
-def test_an_upgrade_reorders_no_flow_that_returns_from_a_ride(away_s):
-    """It returns behind a barrier, and to another of the rack's leaves."""
+def test_an_upgrade_reorders_no_flow_that_returns_from_a_detour(away_s):
+    """It returns to another of the rack's leaves."""
     cluster = Scenario(small_clos(pods=3))
     switches, build = frozenset(cluster.fabric.switches), cluster.build("a", "x", blocks=2)
     spines = {each for each in switches if "spine" in each}
@@ -181,7 +179,7 @@ def test_an_upgrade_reorders_no_flow_that_returns_from_a_ride(away_s):
     first, cluster.send_packets = len(cluster.promises.arrivals), partial(send_one_flow, cluster)
     other, host = cluster.build("b", "x", blocks=2, copies=1, pps=1), routes(cluster).carrying & spines
     cluster.acknowledge("b", other, cluster.propose("b", other, switches - host))
-    cluster.until(lambda: routes(cluster).granted)
+    cluster.until(lambda: cluster.situation.switches_in(AdminState.REPROGRAMMING))
 
     upgrade(cluster, rack := build.chain.service.ports[1].endpoint)
     cluster.until(lambda: cluster.leader.state.node(rack).is_restarting)
@@ -193,15 +191,3 @@ def test_an_upgrade_reorders_no_flow_that_returns_from_a_ride(away_s):
     idle(cluster, 1)
     serials = [each.serial for each in cluster.promises.arrivals[first:]]
     assert serials == list(range(serials[0], len(cluster.promises.packets)))
-
-
-def test_rides_keep_a_rack_waiting_only_for_a_while():
-    cluster = with_a_bystander()
-    switch, situation = role(cluster, "relay"), cluster.situation.draft()
-    outdated = {rack: situation.state.node(rack).boot for rack in cluster.fabric.endpoints}
-    for waited_s, may_ride in ((1, True), (cluster.policy.settle_after_restarts_s + 1, False)):
-        machine = MachineRecord(
-            THIS_SOFTWARE, outdated=outdated, has_turn=True, changed_s=cluster.now_s - waited_s
-        )
-        situation.state.machines["m"] = machine
-        assert bool(run_here(boarding.riders(situation, [switch]), cluster.network)) == may_ride

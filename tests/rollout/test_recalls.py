@@ -2,24 +2,22 @@
 
 import pytest
 
-from tasuki.rollout import AdminState, Policy, intent
+from tasuki.rollout import AdminState, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle
 
 
-@pytest.mark.parametrize("may_ride", [False, True])
 @pytest.mark.parametrize("why", ["maintenance", "edit"])
-def test_a_new_leader_does_not_take_an_empty_switch_whose_twin_has_died_meanwhile(why, may_ride):
-    policy = Policy(rides_out_drains=may_ride, rides_out_reprogramming=may_ride)
-    cluster = Scenario(fabric("wp9 pe9 wq9 qe9", "pq", from_rack="w", to_rack="e"), policy)
+def test_a_new_leader_does_not_take_an_empty_switch_whose_twin_has_died_meanwhile(why):
+    cluster = Scenario(fabric("wp9 pe9 wq9 qe9", "pq", from_rack="w", to_rack="e"))
     cluster.deploy("a", "x", blocks=9)
     before = cluster.leader.state.current("a").number
     if why == "edit":
         assert cluster.submit("a", "y", blocks=9) is None
     else:
         cluster.change(intent.request_maintenance, "m", ("q",), "operator", allow_drops=False)
-    while (current := cluster.leader.state.current("a")).number == before and not current.absences:
+    while cluster.leader.state.current("a").number == before:
         cluster.now_s += cluster.tick_s
         cluster.wiring.turn(cluster.now_s, tick=True)
         cluster.leader.drive_nodes()

@@ -8,7 +8,7 @@ from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.hardware import outages
 from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing.relocations import relocations
-from tasuki.rollout.view import giving_up
+from tasuki.rollout.view import backups, giving_up
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live
@@ -320,7 +320,9 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
 
 
 @known_issue("Packets that move between two buffers are in neither node's report.")
-def test_packets_with_no_path_are_shown_even_while_they_change_buffers():
+def test_packets_with_no_path_are_shown_even_while_they_change_buffers(monkeypatch):
+    """It shows if the edits reprogram the switches that the packets wait on, as they do on a full fabric."""
+    monkeypatch.setattr(backups, "last_backups", lambda _: (frozenset(), frozenset()))
     cluster = with_a_pod_given_up()
     for segment in "yzvwqr":
         assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None

@@ -8,6 +8,7 @@ from tasuki.rollout import intent, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.operations.freshness import counts_age_s
+from tasuki.rollout.view import backups
 from tests.rollout.scenario import small_clos
 from tests.simulator import tenants
 from tests.simulator.copies import CopyingWorld
@@ -129,8 +130,12 @@ def test_a_copiers_late_report_shows_what_was_lost_on_a_link_with_both_ends_out_
     check_that_all_losses_are_counted(world, name)
 
 
-def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile():
-    """The copier holds a register, so it must drop its routes on its return, before they can close."""
+def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile(monkeypatch):
+    """The copier holds a register, so it must drop its routes on its return, before they can close.
+
+    Copies are placed as on a full fabric. Two members of the register must not be given up together.
+    """
+    monkeypatch.setattr(backups, "last_backups", lambda _: (frozenset(), frozenset()))
     world, name, copier = world_with_a_copier(14, copies=2, is_a_holder=True)
     assert any(copier in holders for holders in world.leader.state.current(name).routing.holders.values())
     neighbour = busy_neighbour(world, name, copier)

@@ -10,6 +10,7 @@ from tests.simulator.backbone import BackboneWorld
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.crowded import CrowdedWorld
 from tests.simulator.departures import DepartingWorld
+from tests.simulator.detours import DetouringWorld
 from tests.simulator.full import FullWorld
 from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
@@ -22,7 +23,7 @@ from tests.simulator.ports import PortMovingWorld
 from tests.simulator.promises import LOSS, ORDER, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.registers import RegisterWorld
-from tests.simulator.rides import RidingWorld
+from tests.simulator.room import RoomWorld
 from tests.simulator.silence import SilentWorld
 from tests.simulator.stops import StoppingWorld
 from tests.simulator.unheard import UnheardWorld
@@ -35,6 +36,7 @@ WORLDS = {
     "copies": (CopyingWorld, "they write, and programs make copies and passes"),
     "crowded": (CrowdedWorld, "few switches are idle, and segments are carved"),
     "full": (FullWorld, "none is idle, drains corner segments, and residents are laid out again"),
+    "room": (RoomWorld, "nothing fails, so all that is accepted ends, and as its dry run said"),
     "backbone": (BackboneWorld, "108 switches, where edits are loaded as soon as hosts are chosen"),
     "paths": (ReturningWorld, "each packet that has a path must arrive"),
     "order": (OrderWorld, "after failures, a flow is passed at its port only by what is counted as late"),
@@ -49,7 +51,7 @@ WORLDS = {
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),
     "unheard": (UnheardWorld, "only the control plane is cut off, and no packet may be lost"),
     "registers": (RegisterWorld, "pauses, kills and partitions are aimed at registers"),
-    "rides": (RidingWorld, "failures and operations are aimed at each step of riding out an outage"),
+    "detours": (DetouringWorld, "failures and operations are aimed at each step of a planned outage"),
     "outages": (OutageWorld, "nodes keep their disks, all may be killed at once, and the store is restored"),
 }
 CLASSES = {

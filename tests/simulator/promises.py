@@ -264,7 +264,6 @@ class Promises:
         for generation in state.generations.values():
             if generation.stage is Stage.COMMITTED and generation.release is not None:
                 largest[generation.deployment] |= self._load_of(state, generation)
-                largest[generation.deployment] |= Counter(generation.ride.load if generation.ride else {})
         for link, mbps in sum(largest.values(), Counter()).items():
             expect(mbps <= fabric.capacity_mbps[link] + 1e-6, NO_DROPS, f"{link} is given {mbps:.2f} Mbit/s")
 

@@ -17,5 +17,5 @@ def test_every_edit_goes_live_and_every_drain_ends(seed):
     PatientWorld.of(seed).run()
 
 
-def test_no_flow_rides_out_an_outage_on_a_copy_that_has_no_way_on():
+def test_no_flow_is_sent_to_a_copy_that_has_no_way_on():
     PatientWorld.of(820030).run()

@@ -9,7 +9,7 @@ from structlog.testing import capture_logs
 
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.forwarding.feeds import take_feed
-from tasuki.rollout import Policy, Stage, hosts_of, intent
+from tasuki.rollout import Stage, hosts_of, intent
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
@@ -50,10 +50,8 @@ def answer_of_a_switch_that_fails(feed):
     return answer
 
 
-def with_a_write_that_fails(
-    *, is_slow: bool = False, earlier_writes: tuple[str, ...] = (), may_ride: bool = True
-) -> Failing:
-    cluster = Failing(policy=Policy(rides_out_reprogramming=may_ride))
+def with_a_write_that_fails(*, is_slow: bool = False, earlier_writes: tuple[str, ...] = ()) -> Failing:
+    cluster = Failing()
     cluster.deploy("a", "xy")
     cluster.deploy("b", "z")
     for table in earlier_writes:
@@ -118,12 +116,11 @@ def test_a_drain_goes_ahead_once_the_deployment_is_deleted():
     cluster.until(lambda: progress_of(cluster, "m").state == "ready")
 
 
-@pytest.mark.parametrize("may_ride", [False, True])
-def test_another_deployments_edit_goes_live_on_other_switches(may_ride):
+def test_another_deployments_edit_goes_live_on_other_switches():
     """Its switches are already draining when the failure comes to be known."""
-    cluster = with_a_write_that_fails(is_slow=True, may_ride=may_ride)
+    cluster = with_a_write_that_fails(is_slow=True)
     assert cluster.submit("b", "w") is None
-    cluster.until(lambda: cluster.leader.state.pending("a") or cluster.leader.state.current("a").absences)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
     cluster.is_slow = False
     cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=60)
 
@@ -239,7 +236,7 @@ def test_a_feed_that_keeps_failing_is_sent_ever_more_seldom():
     deliver = cluster._deliver_feeds
 
     def count_and_deliver():
-        sent.extend(node for node, feed, _ in cluster.feeds if feed.records)
+        sent.extend((node, feed.segment) for node, feed, _ in cluster.feeds if feed.records)
         deliver()
 
     cluster._deliver_feeds = count_and_deliver

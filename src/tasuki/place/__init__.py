@@ -33,13 +33,12 @@ from tasuki.place.model import (
     each_copy,
     lacks_a_spare,
     most_route_entries,
-    only_copies,
     single_failures,
 )
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import likely_copies, place, thorough_ms
+from tasuki.place.redundancy import only_copies
 from tasuki.place.routes import route
-from tasuki.place.routes.on_backups import OnBackups, PacketGraph, writes_mbps
 from tasuki.place.routes.reasons import pairs_without_an_endpoint
 from tasuki.place.routes.sram import SpareSram, SramLedger
 
@@ -57,9 +56,7 @@ __all__ = [
     "Network",
     "NoRoom",
     "Occupancy",
-    "OnBackups",
     "Outage",
-    "PacketGraph",
     "PickUp",
     "Placed",
     "Placement",
@@ -92,5 +89,4 @@ __all__ = [
     "single_failures",
     "spread",
     "thorough_ms",
-    "writes_mbps",
 ]

@@ -5,7 +5,8 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 from tasuki.fabric import Fabric, StageUse, sum_stage_use
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Occupancy, Placed, Placement, each_copy, only_copies
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Occupancy, Placed, Placement, each_copy
+from tasuki.place.redundancy import only_copies
 
 _Key = TypeVar("_Key")
 _Amount = TypeVar("_Amount", int, float)

@@ -28,10 +28,10 @@ from tasuki.place.model import (
     Placement,
     Route,
     each_copy,
-    fewest_copies,
     most_route_entries,
     single_failures,
 )
+from tasuki.place.redundancy import copies_to_spare, fewest_copies
 
 _Link = tuple[str, str]
 _SHARE_TOLERANCE = 1e-6
@@ -241,14 +241,16 @@ def transition_faults(chain: Chain, placement: Placement, serving: Placed | None
     too_few = "no copy" if least == kept == 1 else "fewer copies than min_copies"
     for segment, copies in zip(serving[0].segments, serving[1].copies, strict=True) if serving else ():
         left = {copy.switch for copy in copies if (copy.switch, segment.id) not in evicted_early}
-        if (fewest := len(left) - (not left.isdisjoint(early_switches))) < kept:
+        left -= set(sorted(left & early_switches)[:1])
+        if serving and copies_to_spare(serving[0].service, left) < 0:
             message = f"A serving segment would have {too_few} at some time before the flip."
-            yield Reason("copies", message, kept, fewest)
+            yield Reason("copies", message, kept, len(left))
     for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
         ready = {copy.switch for copy in copies if not copy.late or segment.id in old[copy.switch]}
-        if (fewest := len(ready) - (not ready.isdisjoint(late_switches))) < least:
+        ready -= set(sorted(ready & late_switches)[:1])
+        if copies_to_spare(chain.service, ready) < 0:
             message = f"Segment {index} would have {too_few} at some time after the flip."
-            yield Reason("copies", message, least, fewest)
+            yield Reason("copies", message, least, len(ready))
 
 
 def routing_faults(

@@ -275,12 +275,6 @@ class Placement:
         return self.hosts().union(*(route.path for route in self.routes if route.share))
 
 
-def only_copies(chain: Chain, placement: Placement) -> set[str]:
-    """Returns the switches that hold a segment's only copy, or one that its `min_copies` cannot spare."""
-    least = chain.service.min_copies
-    return {copy.switch for copies in placement.copies if len(copies) <= least for copy in copies}
-
-
 def _ends_a_hand_over(entry: RouteEntry) -> bool:
     return isinstance(entry.action, Import) and entry.action.purpose is Purpose.HAND_OVER
 
@@ -296,13 +290,6 @@ def each_copy(placed: Placed | None) -> Iterator[tuple[ChainSegment, Copy]]:
     for segment, copies in zip(chain.segments, placement.copies, strict=True):
         for copy in copies:
             yield segment, copy
-
-
-def fewest_copies(chain: Chain, serving: Placed | None) -> list[int]:
-    """Says how few copies each segment may be left with. Only one that serves already may lack a spare."""
-    service, old = chain.service, serving[0] if serving else None
-    known = {each.id for each in old.segments} if old and old.service.copies >= service.copies else ()
-    return [service.min_copies if each.id in known else service.copies for each in chain.segments]
 
 
 def lacks_a_spare(placed: Placed) -> bool:
@@ -346,6 +333,10 @@ class Occupancy:
     is_filling_up: bool = False
     """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0
+    last_backups: tuple[frozenset[str], ...] = ()
+    """Sets of switches whose outage would leave traffic with no backup, the largest first.
+
+    New copies keep off the first set that leaves them room."""
     needed_open: int | None = None
     """How many switches must stay unpinned for the others' edits. None where no fabric is running."""
 

@@ -8,6 +8,7 @@ from operator import itemgetter
 from statistics import median
 
 import numpy as np
+import rustworkx
 from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
@@ -118,6 +119,7 @@ class NetworkView:
         self.absent = nodes
         self._absent_links = links
         self._beside: dict[str, frozenset[str]] = {}
+        self._without_cut: dict[str, NetworkView] = {}
         # A weak reference, since otherwise a view that is no longer kept would hold its distances until a
         # full collection.
         self.distances = lru_cache(_KEPT_DISTANCES)(partial(NetworkView.find_distances, weakref.proxy(self)))
@@ -200,6 +202,21 @@ class NetworkView:
     @cached_property
     def _islands(self) -> list[int]:
         return list(connected_components(self._matrix, connection="strong")[1].tolist())
+
+    @cached_property
+    def cut_switches(self) -> frozenset[str]:
+        """The switches whose loss would divide an island."""
+        graph: rustworkx.PyGraph[str, None] = rustworkx.PyGraph()
+        graph.add_nodes_from(self.network.switches)
+        starts = self.network.link_starts[self._kept_links]
+        graph.add_edges_from_no_data(list(zip(starts.tolist(), self.link_ends.tolist(), strict=True)))
+        return frozenset(graph[each] for each in rustworkx.articulation_points(graph))
+
+    def without_cut(self, switch: str) -> "NetworkView":
+        """What is left without one of the `cut_switches`."""
+        if switch not in self._without_cut:
+            self._without_cut[switch] = NetworkView(self.network, self.absent | {switch}, self._absent_links)
+        return self._without_cut[switch]
 
     def find_distances(
         self, goal: str, avoiding: frozenset[str] = frozenset(), through: Mask | None = None

@@ -12,8 +12,9 @@ import numpy as np
 
 from tasuki.fabric import Fabric, StageUse
 from tasuki.place.hosts import Chooser, HostRoom, Prices, Site, Tactics
-from tasuki.place.model import Placed, Placement, each_copy, only_copies
+from tasuki.place.model import Placed, Placement, each_copy
 from tasuki.place.network import NetworkView
+from tasuki.place.redundancy import only_copies
 from tasuki.place.reserve import total
 from tasuki.place.search import PlacingEffort
 from tasuki.place.search.proposal import propose

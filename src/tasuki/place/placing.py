@@ -20,6 +20,7 @@ from tasuki.place.model import (
     Placement,
     each_copy,
     lacks_a_spare,
+    single_failures,
 )
 from tasuki.place.network import FAR, Network, NetworkView
 from tasuki.place.pins import keeping_switches_open
@@ -87,9 +88,13 @@ def likely_copies(
 ) -> Copies | None:
     """Returns the copies that `place` would try first, in a fraction of its time. No route is sought."""
     site = Site(network, chain, occupancy, serving=serving, avoid=avoid)
-    quick = QuickSearch(site, Prices(site), 0, PlacingEffort(math.inf), apart=_should_keep_copies_apart(site))
-    copies = quick.first_choice(next(views_to_try(site)))
-    return None if isinstance(copies, Shortage) else copies
+    for each in (*_keeping_backups(site), site):
+        quick = QuickSearch(
+            each, Prices(each), 0, PlacingEffort(math.inf), apart=_should_keep_copies_apart(site)
+        )
+        if not isinstance(copies := quick.first_choice(next(views_to_try(site))), Shortage):
+            return copies
+    return None
 
 
 def search(
@@ -109,6 +114,47 @@ def search(
         return Refusal(reasons)
     if site.must_save_switches and (compact := _take_neighbours_along(site, seed, effort)):
         return keeping_switches_open(site, next(views_to_try(site)), compact, effort)
+    gentle = _place_keeping_backups(site, seed, effort, loosely=loosely)
+    if gentle and not single_failures(gentle.warnings):
+        return gentle
+    found = _search_anywhere(
+        site, seed, effort, loosely=loosely, thorough=thorough and not gentle, may_repack=may_repack
+    )
+    if gentle is None:
+        return found
+    # A backup that is missing for good is worse than one that is missing for an outage.
+    flaws = len(single_failures(gentle.warnings))
+    return found if isinstance(found, Placement) and len(single_failures(found.warnings)) < flaws else gentle
+
+
+def _keeping_backups(site: Site) -> Iterator[Site]:
+    """Yields the site without the switches whose outage would spend a backup, if it has room without them.
+
+    A first version leaves the idle switches of a crowded fabric to edits, drains and repairs.
+    """
+    if site.contest or (site.serving is None and site.is_crowded):
+        return
+    for switches in filter(None, dict.fromkeys(site.occupancy.last_backups)):
+        if (site.open & ~site.network.mask(switches)).any():
+            yield site.keeping_in_service(switches)
+
+
+def _place_keeping_backups(
+    site: Site, seed: int, effort: PlacingEffort, *, loosely: bool
+) -> Placement | None:
+    view, apart = next(views_to_try(site)), _should_keep_copies_apart(site)
+    for gentle in _keeping_backups(site):
+        allowed = PlacingEffort(_QUICK_SHARE * min(effort.left_ms, thorough_ms(site.network)), effort)
+        quick = QuickSearch(gentle, Prices(gentle, loosely=loosely), seed, allowed, apart=apart)
+        if isinstance(found := quick.run(view, keep=not loosely), Placement):
+            return keeping_switches_open(site, view, found, effort)
+    return None
+
+
+def _search_anywhere(
+    site: Site, seed: int, effort: PlacingEffort, *, loosely: bool, thorough: bool, may_repack: bool
+) -> Placement | Refusal:
+    earlier = None if loosely else site.previous or site.serving
     thorough_effort_ms = min(effort.left_ms, thorough_ms(site.network))
     prices = Prices(site, loosely=loosely)
     quick_ms = _QUICK_SHARE * thorough_effort_ms

@@ -5,11 +5,10 @@ a crash is therefore the same as carrying on.
 """
 
 from collections import defaultdict
-from functools import partial
 
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.rollout.counts import accounts, counters, last_counts, losses, settlement
-from tasuki.rollout.draining import boarding, switches
+from tasuki.rollout.draining import switches
 from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
 from tasuki.rollout.draining.wanted_moves import forget_what_is_unstuck
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts, stored_queues
@@ -58,7 +57,7 @@ def step(given: Situation) -> Procedure[State]:
     switches.advance(situation, may_take=not has_failures)
     yield ForSlice()
     forget_what_is_unstuck(situation)
-    yield from drain_plan.advance(situation, partial(boarding.riders, situation))
+    drain_plan.advance(situation)
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
     has_news = _has_urgent_news(given, situation.state)

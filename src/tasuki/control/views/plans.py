@@ -3,14 +3,19 @@
 from tasuki import api
 from tasuki.control.views.fabric import reasons
 from tasuki.entries.drift import Drift
-from tasuki.fabric import Fabric, Refusal
+from tasuki.fabric import Fabric, Refusal, Service
 from tasuki.place import Chain, Placement
 from tasuki.rollout import MoveForRoom, Proposal, Situation
 from tasuki.rollout.operations import forecast
 
 
 def plan(
-    situation: Situation, name: str, outcome: Proposal | Refusal, tenant: str | None, admission_s: float
+    situation: Situation,
+    name: str,
+    service: Service,
+    outcome: Proposal | Refusal,
+    tenant: str | None,
+    admission_s: float,
 ) -> api.Plan:
     """`admission_s` is how long the dry run took. A submission would do the same work."""
     fabric, known = situation.fabric, situation.state.named(name)
@@ -19,7 +24,7 @@ def plan(
         name=name,
         base_version=known.version if known else 0,
         version=known.highest_version + 1 if known else 1,
-        budget_bytes=fabric.metadata_budget_bytes,
+        budget_bytes=service.budget_bytes(fabric.metadata_budget_bytes),
         before=_footprint(fabric, target.chain, target.placement) if target else None,
     )
     if isinstance(outcome, Refusal):
@@ -30,13 +35,14 @@ def plan(
     return present.model_copy(
         update={
             "after": _footprint(fabric, chain, placement),
-            "budget_bytes": chain.service.budget_bytes(fabric.metadata_budget_bytes),
             "switches_to_drain": rollout.switches,
             "detoured": tuple(sorted(d.name for d in rollout.detoured if tenant in (None, d.tenant))),
             "moves": tuple(_move(situation, move, tenant) for move in outcome.moves),
             "waves": rollout.waves,
             "expected_s": round(admission_s + sum(each.expected_s for each in (*moves, rollout)), 2),
-            "warnings": reasons((*outcome.build.lost_cells, *chain.warnings, *placement.warnings)),
+            "warnings": reasons(
+                (*outcome.build.lost_cells, *chain.warnings, *placement.warnings, *rollout.warnings)
+            ),
         }
     )
 

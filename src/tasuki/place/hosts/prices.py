@@ -9,6 +9,7 @@ from tasuki.place.hosts import pool
 from tasuki.place.hosts.room import HostRoom, Site, largest_share, totals, totals_in_use
 from tasuki.place.model import TOLERANCE_MBPS, ChainSegment
 from tasuki.place.network import Mask, Network, Vector
+from tasuki.place.redundancy import is_guarded
 from tasuki.place.routes import TrafficMatrix, entries_are_scarce
 
 _HUB = 0.4
@@ -85,9 +86,8 @@ class Prices:
         if site.serving:
             wave = min(_LONGEST_WAIT, hops_per_s * shortest_s)
             self.second_wave, busy = max(self.second_wave, wave), busy and max(busy, wave / 2)
-        self.is_for_one_wave = bool(
-            site.serving and site.is_short_of_room and not loosely and site.chain.service.min_copies == 1
-        )
+        may_go_in_place = not (loosely or site.kept_in_service or is_guarded(site.chain))
+        self.is_for_one_wave = bool(site.serving and site.is_short_of_room and may_go_in_place)
         self.waits, self._eviction = np.zeros(len(network.switches)), _EVICTION
         if self.is_for_one_wave:
             self.second_wave, self._eviction = _A_WHOLE_WAVE, _EVICTION_IN_PLACE

@@ -1,5 +1,6 @@
 """Whether a copy fits on a switch: beside the others, beside the serving version, or in its place."""
 
+import copy as copying
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -126,7 +127,7 @@ class Site:
 
     `others` is what other deployments hold now. `occupancy` adds the room that is claimed, and is what
     new copies and paths must fit beside. Placed `without_spares`, a segment that serves gets no new copy
-    beyond its `min_copies`.
+    beyond its `min_copies`. No new copy goes on the switches that are `kept_in_service`.
     """
 
     def __init__(
@@ -152,6 +153,7 @@ class Site:
         self.claim = claim
         self.contest = contest
         self.without_spares = without_spares
+        self.kept_in_service: frozenset[str] = frozenset()
 
         self.serving_segments: dict[str, dict[str, tuple[StageLayout, Needs]]] = defaultdict(dict)
         self.serving_hosts: dict[str, set[str]] = {}
@@ -214,6 +216,15 @@ class Site:
         return Site(
             self.network, self.chain, others, previous=self.previous, serving=serving, avoid=self.avoid
         )
+
+    def keeping_in_service(self, switches: frozenset[str]) -> "Site":
+        site = copying.copy(self)
+        site.kept_in_service = switches
+        site.suitable = {
+            name: suitable & ~self.network.mask(switches.difference(self.occupancy.loaded.get(name, ())))
+            for name, suitable in self.suitable.items()
+        }
+        return site
 
     def model(self, switch: str) -> SwitchModel:
         return self.network.fabric.switches[switch].model

@@ -25,8 +25,8 @@ from tasuki.place.model import (
     Placed,
     Placement,
     each_copy,
-    only_copies,
 )
+from tasuki.place.redundancy import only_copies
 from tasuki.place.reserve import charge_of
 from tasuki.place.routes import Loads, loads_by_sender
 

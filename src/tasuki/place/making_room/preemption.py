@@ -22,11 +22,11 @@ from tasuki.place.model import (
     Placed,
     Placement,
     each_copy,
-    only_copies,
 )
 from tasuki.place.network import Network
 from tasuki.place.pins import with_spares
 from tasuki.place.placing import search, thorough_ms, views_to_try
+from tasuki.place.redundancy import only_copies
 from tasuki.place.routes import Link
 from tasuki.place.search import PlacingEffort, search_thoroughly
 

@@ -10,11 +10,11 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
 from tasuki.place.hosts import Chooser, HostRoom, Prices, Shortage, Site, Tactics, succeed_in_turns
 from tasuki.place.hosts.best_fit import largest_first, take_best_fits
-from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, fewest_copies, single_failures
+from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, single_failures
 from tasuki.place.network import NetworkView, Vector
+from tasuki.place.redundancy import fewest_copies
 from tasuki.place.routes import TrafficMatrix
 from tasuki.place.search.effort import PlacingEffort
-from tasuki.place.search.one_wave import with_late_spares
 from tasuki.place.search.proposal import Faults, propose
 
 _ATTEMPTS = 6
@@ -65,8 +65,6 @@ class QuickSearch:
                 short.add(copies.segment)
                 tactics = self._reserving_for(copies.segment, tactics)
                 continue
-            if tactics.chains <= 1 and not tactics.hops_bind:  # Otherwise further copies carry traffic.
-                copies = with_late_spares(self._site, self._prices, copies)
             found = propose(self._site, view, copies, self._effort, layouts=room.layouts)
             if isinstance(found, Faults):
                 failures.append(found.reasons)

@@ -209,7 +209,9 @@ class Fitter:
         known = self._now().state.deployments.get(subject.deployment)
         outgrown = known is not None and is_outgrown(self._now(), known)
         job = self.compile_job(subject, limits, policy.edit_search_s)
-        job = replace(job, may_keep_split=is_first and not outgrown)
+        budget_bytes = subject.service.budget_bytes(self._now().fabric.metadata_budget_bytes)
+        is_over_budget = any(build.chain.metadata_bytes > budget_bytes for build in job.earlier[-1:])
+        job = replace(job, may_keep_split=is_first and not (outgrown or is_over_budget))
         if job.own_build is None:
             job = replace(job, room_left=room_left(self._now(), subject.deployment))
         if is_first and not job.earlier:

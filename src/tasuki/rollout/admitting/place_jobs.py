@@ -5,11 +5,14 @@ from dataclasses import dataclass, replace
 from tasuki.fabric import Refusal
 from tasuki.place import (
     Chain,
+    Network,
+    Outage,
     Placement,
     each_copy,
     lacks_a_spare,
     lacks_room,
 )
+from tasuki.place.redundancy import Remains, copies_to_spare
 from tasuki.place.transit import backbone
 from tasuki.rollout import intent
 from tasuki.rollout.intent import layouts
@@ -20,7 +23,7 @@ from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.policy import Policy
 from tasuki.rollout.model.room import stale_switches
 from tasuki.rollout.routing import spares
-from tasuki.rollout.view import frequent_editors, fullness
+from tasuki.rollout.view import backups, frequent_editors, fullness
 from tasuki.rollout.view.jobs import PlaceJob
 from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.occupancies import occupancy
@@ -69,7 +72,7 @@ def find_placement(
         job = replace(job, occupancy=replace(job.occupancy, residents=residents))
     if is_filling_up:
         job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
-    placement = job.run(network)
+    placement = _run_in_reach(job, network)
     earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
     if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():
         # An edit moves its copies off absent switches only if there is room.
@@ -98,6 +101,21 @@ def find_placement(
         spread = replace(job, occupancy=quota.confine(job.occupancy)).run(network)
         return spread if isinstance(spread, Placement) else placement
     return placement
+
+
+def _run_in_reach(job: PlaceJob, network: Network) -> Placement | Refusal:
+    """Replace the copies that drained links cut off. With no room for that, keep them if enough are left."""
+    cut_off, has_enough = set[str](), True
+    for chain, placement in filter(None, (job.previous, job.serving) if network.fabric.drained_links else ()):
+        hosts = [[copy.switch for copy in copies] for copies in placement.copies]
+        in_reach = Remains(network.without(Outage()), chain, hosts).copies_in_reach()
+        cut_off.update(*(set(row) - left for row, left in zip(hosts, in_reach, strict=True) if left))
+        has_enough &= all(copies_to_spare(job.chain.service, left) >= 0 for left in in_reach if left)
+    if cut_off:
+        found = replace(job, avoid=job.avoid | cut_off).run(network)
+        if isinstance(found, Placement) or not has_enough:
+            return found
+    return job.run(network)
 
 
 def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: ReleaseMove) -> PlaceJob | None:
@@ -155,7 +173,10 @@ def place_job(
     if known and known.paused and move and move.successor:
         situation = situation.draft()  # The paused release has no traffic, so it pins none of its switches.
         situation.update_deployment(known, target=known.serving)
-    room = occupancy(situation, besides=deployment)
+    with_ways, hosts = backups.last_backups(situation)
+    # The shortest routes run on the switches that the flows cross anyway.
+    last_backups = (hosts,) if move and move.loosely else (with_ways, hosts)
+    room = replace(occupancy(situation, besides=deployment), last_backups=last_backups)
     if not frequent_editors.is_edited_often(situation, known):
         room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
     if serving and fullness.is_crowded(situation):
@@ -163,7 +184,7 @@ def place_job(
         twins = fullness.twins_for_loading(situation)
         busy = room.busy.union(*(twins.get(switch, ()) for switch in situation.reprogramming()))
         room = replace(room, twins=twins, busy=busy, unloaded=unloaded)
-    if spares.are_rebuilt_afterwards(situation):
+    if spares.is_room_scarce(situation):
         twins = fullness.twins(situation)  # These hold last copies, once the drain is granted.
         undrainable = undrainable.union(*(twins.get(switch, ()) for switch in state.requested()))
     if serving and backbone(situation.network):

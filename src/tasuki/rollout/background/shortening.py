@@ -13,6 +13,7 @@ from tasuki.rollout.admitting.place_jobs import ReleaseMove, place_job
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.policy import Policy
+from tasuki.rollout.view import backups
 from tasuki.rollout.view.situation import Situation
 
 _HOPS_BETWEEN_RACKS = 3
@@ -75,7 +76,7 @@ def find_shorter(name: str, old: Release, situation: Situation) -> tuple[Placeme
     """Place a release loosely, and say why the result is worth a rollout, if it is. It runs in a worker."""
     job = place_job(situation, name, old.chain, ReleaseMove(old, situation.switches_to_avoid(), loosely=True))
     new, policy = job.run(situation.network), situation.policy
-    if not isinstance(new, Placement):
+    if not isinstance(new, Placement) or backups.spent_by(situation, old.chain, new):
         return None
     others, switches = job.occupancy.routed, len(situation.fabric.switches)
     is_pool_low = backbone(situation.network) and switches - len(others) < policy.pool_share * switches

@@ -233,7 +233,7 @@ class Upkeep:
 
     def _is_one_of_many_spares(self, move: ReleaseMove) -> bool:
         """If each of them waited for the little room of a full fabric, edits would wait behind them all."""
-        return not move.without_spares and spares.are_rebuilt_afterwards(self._now())
+        return not move.without_spares and spares.is_room_scarce(self._now())
 
     def _move_cornered(self, deployment: Deployment, move: ReleaseMove) -> Procedure[State | None]:
         """Give a release the copies that a drain waits for: in free room, or else in the place of spares."""

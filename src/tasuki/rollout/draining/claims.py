@@ -1,7 +1,6 @@
 """Chooses the switches that begin to drain, to be reprogrammed or for maintenance.
 
-A switch is claimed only if every deployment that crosses it can ride its outage out, or gets new routes that
-do no harm.
+A switch is claimed only if every deployment that crosses it first gets new routes that do no harm.
 """
 
 import enum
@@ -12,7 +11,7 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.draining import boarding, patience
+from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
 from tasuki.rollout.draining.necessities import needs_by_switch, without_prospect
@@ -36,6 +35,7 @@ from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import pace, rest
 from tasuki.rollout.routing.flips import lent_releases
 from tasuki.rollout.routing.router import Router, route_job
+from tasuki.rollout.view import backups
 from tasuki.rollout.view.budget import generations_to_reprogram
 from tasuki.rollout.view.giving_up import said_off
 from tasuki.rollout.view.jobs import ForSlice, Procedure, in_worker
@@ -145,11 +145,12 @@ def _first_portion(situation: Situation, switches: list[str]) -> Procedure[list[
     """
     state, turns = situation.state, pace.free_turns(situation) if switches else 0
     if len(state.generations.on(*switches)) <= min(turns, MOST_DETOURS_IN_A_CLAIM):
-        return switches  # They fit even if no deployment can ride.
-    plan, riders = situation.memory.drain_plan, (yield from boarding.riders(situation, switches))
+        return switches
+    plan = situation.memory.drain_plan
     portion, detouring = [], set[str]()
     for switch in switches:
-        added = {each.id for each in deployments_crossing(state, [switch], riders)} - detouring
+        yield ForSlice()
+        added = {each.id for each in deployments_crossing(state, [switch])} - detouring
         fits, is_first = len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM, not detouring
         if turns < len(detouring) + len(added) and not _is_awaited_by_a_tenant(state, switch):
             fits, is_first = False, is_first and turns > 0 and added.isdisjoint(plan.to_detour)
@@ -288,10 +289,14 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     away, chosen = {*outage.nodes, *outage.draining}, []
     returning = set(situation.reprogramming())
     needs = yield from needs_by_switch(situation, switches)
+    is_urgent = any(each.routing.stranded for each in situation.state.generations.unusual)
+    groups = {} if is_urgent else backups.alternatives_by_switch(situation, switches)
     maintained, put_off = situation.state.under_maintenance(), {}
     for switch in switches:
         yield ForSlice()
         unmet = [need for need in needs.get(switch, ()) if need.is_unmet_without(switch, away)]
+        if not unmet and backups.should_await_a_return(groups.get(switch, ()), away, returning):
+            continue
         if not unmet:
             chosen.append(switch)
             away.add(switch)
@@ -323,12 +328,11 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
     """
     state, orders = situation.state, situation.memory.orders
     waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
-    riders = yield from boarding.riders(situation, switches)
-    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave, riders)}
+    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave)}
     waiting, new_wave = set(), []
     for switch in sorted(set(switches).difference(*waves)):
         yield ForSlice()
-        crossing = {each.id for each in deployments_crossing(state, [switch], riders)}
+        crossing = {each.id for each in deployments_crossing(state, [switch])}
         if not crossing.isdisjoint(detouring):
             waiting.add(switch)
         elif crossing:
@@ -338,7 +342,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
         draft = situation.draft()
         for switch in wave:
             draft.transition(switch, Cause.CLAIMED)
-        if (yield from Router.order(draft, deployments_crossing(draft.state, wave, riders))):
+        if (yield from Router.order(draft, deployments_crossing(draft.state, wave))):
             orders.waves.append(wave)
             waiting.update(wave)
     return [switch for switch in switches if switch not in waiting]

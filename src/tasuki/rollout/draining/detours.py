@@ -1,14 +1,12 @@
 """Routes every deployment that crosses some switches round them, in a draft, or says what that would harm."""
 
-from collections.abc import Container
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import single_failures
-from tasuki.rollout.draining import boarding
+from tasuki.place.redundancy import is_guarded
 from tasuki.rollout.draining.switches import cannot_empty
 from tasuki.rollout.model.deployment_records import Deployment, Release, Step
-from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import Cause
 from tasuki.rollout.model.room import lasting_entries
 from tasuki.rollout.model.state import State
@@ -18,31 +16,26 @@ from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
 from tasuki.rollout.routing.relocations import nodes_with_long_waits
 from tasuki.rollout.routing.router import Router, unreserved_entries
 from tasuki.rollout.routing.routes import install, record_detour
+from tasuki.rollout.view.backups import breaches_by_taking
 from tasuki.rollout.view.jobs import ForSlice, Procedure
-from tasuki.rollout.view.situation import Situation, in_words
+from tasuki.rollout.view.situation import Situation
 
 
-def deployments_crossing(state: State, switches: list[str], riders: Container[int] = ()) -> list[Deployment]:
-    """List the deployments that need new routes if these switches go, in the order in which they get them.
-
-    The generations in `riders` can do without the switches.
-    """
+def deployments_crossing(state: State, switches: list[str]) -> list[Deployment]:
+    """List the deployments that need new routes if these switches go, in the order in which they get them."""
     crossing = []
     for name in sorted({generation.deployment for generation in state.generations.on(*switches)}):
-        if state.current(name) and _would_lose_a_part(
-            state, state.generations_of(name)[-1], switches, riders
-        ):
+        if state.current(name) and _would_lose_a_part(state, state.generations_of(name)[-1], switches):
             crossing.append(state.deployments[name])
     return crossing
 
 
-def _would_lose_a_part(state: State, newest: Generation, switches: list[str], riders: Container[int]) -> bool:
+def _would_lose_a_part(state: State, newest: Generation, switches: list[str]) -> bool:
     """An early generation takes over only after an outage, so the current one must leave the switches too."""
     if not nodes_with_long_waits(newest).isdisjoint(switches):
         return True
     current = state.current(newest.deployment) if newest.loading else None
-    staying = (each for each in (newest, current) if each and each.number not in riders)
-    return any(not each.routing.lasting.isdisjoint(switches) for each in staying)
+    return any(not each.routing.lasting.isdisjoint(switches) for each in (newest, current) if each)
 
 
 def try_claiming(
@@ -53,30 +46,23 @@ def try_claiming(
     lenders: frozenset[int] = frozenset(),
     first: str | None = None,
     step: Step = (),
-    may_ride: bool = True,
 ) -> Procedure[tuple[Situation, tuple[Reason, ...], str | None]]:
     """Claim switches in a new draft, with routes around them for all that cross them, `first` before others.
 
-    The deployments that can ride the outage out get no routes, unless they are in the way of a detour.
     Returns the draft, any reasons against it, and the deployment that they concern unless it went first.
     """
     draft = situation.draft()
     for switch in filter(situation.up, switches):
         if held := cannot_empty(situation, switch):
             return draft, held, None
-    may_ride &= not (lenders or step or allow_drops)
-    riders = yield from boarding.riders(situation, switches if may_ride else ())
     for switch in switches:
         draft.transition(switch, Cause.CLAIMED)
         draft.update_node(switch, blocked=(), hindered=())
     state = draft.state
-    for number, ways in riders.items():
-        yield ForSlice()
-        boarding.board(draft, rider := state.generations[number], switches, ways)
-        record_detour(draft, rider, rider, frozenset(switches))
-    crossing = sorted(
-        deployments_crossing(state, switches, riders), key=lambda deployment: deployment.id != first
-    )
+    crossing = sorted(deployments_crossing(state, switches), key=lambda deployment: deployment.id != first)
+    for deployment in () if allow_drops else crossing:
+        if breaches := _breaches(situation, deployment, switches):
+            return draft, breaches, None
     router = yield from Router.prepared(draft, crossing, lenders, step=step)
     for deployment in crossing:
         yield ForSlice()
@@ -86,14 +72,26 @@ def try_claiming(
             reasons = yield from _detour(
                 draft, router, deployment, frozenset(switches), allow_drops=allow_drops
             )
-        if reasons and reasons[0].code == "link_capacity" and riders:
-            return (
-                yield from try_claiming(situation, switches, allow_drops=False, first=first, may_ride=False)
-            )
         if reasons:
             reasons = tuple(_naming(deployment, reason) for reason in reasons)
             return draft, reasons, None if deployment is crossing[0] else deployment.id
     return draft, (), None
+
+
+def _breaches(situation: Situation, deployment: Deployment, switches: list[str]) -> tuple[Reason, ...]:
+    """Hold the release that serves to the rules, and any that is about to take over."""
+    state = situation.state
+    for generation in filter(None, (state.current(deployment.id), state.pending(deployment.id))):
+        release = (
+            None
+            if generation.loading and generation.stage is Stage.PENDING
+            else state.release(generation.release)
+        )
+        if release and is_guarded(release.chain):
+            hosts, outage = situation.hosts(release), situation.outage()
+            if reasons := breaches_by_taking(situation.network, release.chain, hosts, outage, switches):
+                return reasons
+    return ()
 
 
 def _naming(deployment: Deployment, reason: Reason) -> Reason:
@@ -138,33 +136,12 @@ def _detour(
     if reasons := standbys.lost_standbys(draft, before.routing, after.routing, switches):
         return reasons
     release = state.release(after.release)
-    if release and not allow_drops and (reasons := _lost_backups(draft, release, before, after)):
-        return reasons
     is_to_last = not switches.isdisjoint(state.under_maintenance())
     if release and is_to_last and (reasons := _takes_more_entries(draft, deployment, release, before, after)):
         return reasons
     install(state, after)
     record_detour(draft, before, after, switches)
     return ()
-
-
-def _lost_backups(
-    situation: Situation, release: Release, before: Generation, after: Generation
-) -> tuple[Reason, ...]:
-    """With `min_copies` above 1, a detour may depend on no further switch, unless that is a rack's last."""
-    if release.chain.service.min_copies == 1:
-        return ()
-    racks = (situation.fabric.neighbours.get(port.endpoint, ()) for port in release.chain.service.ports)
-    uplinks = (list(filter(situation.in_service, each)) for each in racks)
-    excused = {each[0] for each in uplinks if len(each) == 1}
-    fatal = single_failures(after.routing.warnings) - single_failures(before.routing.warnings)
-    if not (
-        needed := [each for each in sorted(after.routing.lasting - excused) if f"switch {each}" in fatal]
-    ):
-        return ()
-    name = release.chain.name
-    message = f"Flows of {name}, whose min_copies is above 1, would have no backup for {in_words(needed)}."
-    return (Reason("copies", message, subjects=(name,), remedy="Add a way round, or set min_copies to 1."),)
 
 
 def _takes_more_entries(

@@ -1,7 +1,8 @@
 """Finds room for a cornered segment's copy in the place of other deployments' spares.
 
 Such a deployment first gets a release without that spare, which takes one generation and no outage. It keeps
-its `min_copies`, and gets the spare back as soon as there is room. A register's standby is never taken.
+its `min_copies`, and gets the spare back as soon as there is room. Its last spare is taken only for a drain
+with `allow_drops`, and a register's standby never.
 """
 
 from collections import Counter
@@ -15,6 +16,7 @@ from tasuki.fabric import StageUse, pack, stage_use
 from tasuki.fabric.packing import could_fit, free_room
 from tasuki.place import ChainSegment, Placement
 from tasuki.place.hosts import HostRoom, Site
+from tasuki.place.redundancy import copies_to_spare, last_two
 from tasuki.rollout.admitting.making_room import MoveForRoom, RoomPlan
 from tasuki.rollout.admitting.place_jobs import ReleaseMove, find_placement, place_job
 from tasuki.rollout.model.deployment_records import Release
@@ -35,12 +37,13 @@ def find_plan(deployment: str, move: ReleaseMove, given: Situation) -> RoomPlan 
     job = place_job(given, deployment, chain, move)
     site = Site(given.network, chain, job.occupancy, serving=job.serving, avoid=job.avoid)
     room, moves, taken = HostRoom(site), [], set[str]()
+    allow_drops = not move.old.switches.isdisjoint(given.state.may_drop())
     needs = [segment for segment, lacking in spares.cornered(given, move.old) for _ in range(lacking)]
     for segment in sorted(needs, key=lambda each: -each.needs.totals().sram_blocks):
         if switch := _free_host(site, room, segment, taken):
             taken.add(switch)
             continue
-        for switch, yielding in _choices(situation, site, segment, taken):
+        for switch, yielding in _choices(situation, site, segment, taken, allow_drops=allow_drops):
             if found := _without_spares_on(switch, yielding, situation):
                 break
         else:
@@ -65,7 +68,7 @@ def _free_host(site: Site, room: HostRoom, segment: ChainSegment, taken: Set[str
 
 
 def _choices(
-    situation: Situation, site: Site, segment: ChainSegment, taken: Set[str]
+    situation: Situation, site: Site, segment: ChainSegment, taken: Set[str], *, allow_drops: bool
 ) -> Iterator[tuple[str, Mapping[str, Release]]]:
     """Yield switches with the releases that would have to leave them, the fewest releases first."""
     able, by_host = _able_to_yield(situation, taken), releases_by_host(situation.state.releases)
@@ -75,7 +78,9 @@ def _choices(
         for switch in (site.network.switches[number] for number in np.flatnonzero(usable)):
             residents = [each for each in by_host.get(switch, {}).values() if each.serial in in_use]
             yielding = [
-                each for each in residents if each in able and _has_only_spares(situation, each, switch)
+                each
+                for each in residents
+                if each in able and _has_only_spares(situation, each, switch, may_take_the_last=allow_drops)
             ]
             for leaving in combinations(yielding, count):
                 used, model = _use_of(switch, set(residents).difference(leaving)), site.model(switch)
@@ -104,11 +109,13 @@ def _able_to_yield(situation: Situation, to_be_loaded: Set[str]) -> dict[Release
     }
 
 
-def _has_only_spares(situation: Situation, release: Release, switch: str) -> bool:
+def _has_only_spares(situation: Situation, release: Release, switch: str, *, may_take_the_last: bool) -> bool:
     """Say whether a release could do without all that it has on a switch."""
-    away = situation.state.requested().union(situation.observed.down, [switch])
+    away = situation.state.requested().union(situation.observed.down)
     return all(
-        not segment.registers and len(set(hosts) - away) >= release.chain.service.min_copies
+        not segment.registers
+        and copies_to_spare(release.chain.service, hosts, away | {switch}) >= 0
+        and (may_take_the_last or switch not in last_two([hosts], away))
         for segment, hosts in zip(release.chain.segments, release.hosts, strict=True)
         if switch in hosts
     )

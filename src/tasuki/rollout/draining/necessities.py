@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from tasuki.fabric import Reason
+from tasuki.place.redundancy import copies_to_spare, too_few_copies
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.lifecycle import AdminState
@@ -75,10 +76,7 @@ def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
             is_loading = situation.admin_state(copy.switch) is AdminState.REPROGRAMMING
             if is_loading or segment.id in situation.loaded(copy.switch):
                 hosts.add(copy.switch)
-        message = f"It runs the last copy of segment {number} of {name}, which all its flows need."
-        if least > 1:
-            message = f"Without it, segment {number} of {name} would have fewer than its {least} min_copies."
-        reason = Reason("copies", message, subjects=(name,), remedy="Make room for another copy.")
+        reason = too_few_copies(serving.chain, number)
         needs.append(Necessity(frozenset(hosts), reason, least, frozenset(serving.hosts[number]) - hosts))
     for port in serving.chain.service.ports:
         endpoint = port.endpoint
@@ -94,5 +92,5 @@ def outlasts_the_drains(situation: Situation, release: Release) -> bool:
     """Say whether a release has copies on switches under maintenance, and enough others of each segment."""
     requested = situation.state.requested()
     away = requested.union(situation.observed.down)
-    has_enough = all(len(set(hosts) - away) >= release.chain.service.min_copies for hosts in release.hosts)
+    has_enough = all(copies_to_spare(release.chain.service, hosts, away) >= 0 for hosts in release.hosts)
     return has_enough and not requested.isdisjoint(release.switches)

@@ -11,7 +11,6 @@ from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import Maintenance
-from tasuki.rollout.routing import spares
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -37,19 +36,7 @@ def awaiting_moves(situation: Situation) -> set[str]:
     A switch that is allowed to drop packets goes on waiting while it may have the last copy of a segment.
     """
     state, tired = situation.state, set[str]()
-    movers = _movers_by_switch(plans_of(state))
-    hosts = {
-        switch
-        for switch in movers.keys() & state.under_maintenance()
-        if not all(_can_move_afterwards(situation, name, switch) for name in movers[switch])
-    }
-    if hosts and spares.are_rebuilt_afterwards(situation):
-        hosts = {
-            switch
-            for switch in hosts
-            if spares.has_failed_to_drain(situation, switch)
-            or not all(spares.loses_only_spares(situation, name) for name in movers[switch])
-        }
+    hosts = _movers_by_switch(plans_of(state)).keys() & state.under_maintenance()
     for request in state.maintenance.values() if hosts else ():
         if situation.now_s > deadline_s(situation, request) - situation.policy.wait_for_rest_s:
             tired |= hosts.intersection(request.switches)
@@ -58,15 +45,6 @@ def awaiting_moves(situation: Situation) -> set[str]:
         if not all(outlasts_the_drains(situation, release) for release in releases):
             tired.remove(switch)
     return hosts - tired
-
-
-def _can_move_afterwards(situation: Situation, name: str, switch: str) -> bool:
-    """Say whether a deployment can ride a drain out on its other copies, and is placed elsewhere already.
-
-    The grant is rehearsed beside that rollout, so it will finish.
-    """
-    coming = plans_of(situation.state)[name].coming
-    return name in situation.memory.drain_plan.riding and coming is not None and switch not in coming.switches
 
 
 @inverted

@@ -8,7 +8,6 @@ switches begin to drain, and `lifecycle.py` has the legal moves.
 from functools import partial
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.garbage import being_collected
 from tasuki.rollout.hardware import departures, restarts
 from tasuki.rollout.hardware.departures import Departure, may_go
@@ -18,7 +17,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
 from tasuki.rollout.registers import keeping
 from tasuki.rollout.rehearsing import rehearsal
-from tasuki.rollout.routing import rest, riding_out, spares
+from tasuki.rollout.routing import rest, riding_out
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
@@ -240,8 +239,6 @@ def mark_blocked(
         await_rest(situation, switch, reasons)
         return
     memory.awaiting_rest.pop(switch, None)
-    if spares.are_rebuilt_afterwards(situation) and switch in patience.awaiting_moves(situation):
-        return  # It was tried ahead of its spares' moves, and is tried again after them.
     situation.update_node(
         switch, blocked=reasons, blocked_s=node.blocked_s if node.blocked else situation.now_s, hindered=()
     )

@@ -39,21 +39,27 @@ def wanted_moves(situation: Situation) -> dict[str, ReleaseMove]:
     for deployment in sorted(suspects, key=partial(_is_whole, state)):
         if move := next(_moves_of(situation, deployment, avoid), None):
             moves[deployment.id] = move
-    return _cornered_first(situation, moves) if spares.are_rebuilt_afterwards(situation) else moves
+    return _cornered_first(situation, moves) if spares.is_room_scarce(situation) else moves
 
 
 def _cornered_first(situation: Situation, moves: dict[str, ReleaseMove]) -> dict[str, ReleaseMove]:
-    """Have cornered releases move without their spares, and leave out the spares that wait for a grant."""
-    are_put_off, down = spares.are_put_off(situation), situation.observed.down.keys()
-    first, others = {}, {}
+    """Have cornered releases move without their spares. Spares wait until those are placed, or are stuck."""
+    state, first = situation.state, {}
     for name, move in moves.items():
         if not move.successor and any(spares.cornered(situation, move.old)):
             first[name] = replace(move, without_spares=True)
-        elif not (
-            are_put_off and down.isdisjoint(move.old.switches) and spares.loses_only_spares(situation, name)
-        ):
-            others[name] = move
-    return first | others
+    are_put_off = not all(state.deployments[name].is_stuck_on(move.old) for name, move in first.items())
+    return first | {
+        name: move
+        for name, move in moves.items()
+        if name not in first and not (are_put_off and _is_only_for_spares(situation, name, move))
+    }
+
+
+def _is_only_for_spares(situation: Situation, name: str, move: ReleaseMove) -> bool:
+    has_lost_none = situation.observed.down.keys().isdisjoint(move.old.switches)
+    is_a_second_move = lacks_a_spare(move.old.placed) and not move.afresh
+    return has_lost_none and (is_a_second_move or spares.loses_only_spares(situation, name))
 
 
 @mapped
@@ -117,7 +123,7 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
             unusable
             or afresh
             or in_the_way.of(old)
-            or (old.serial == deployment.serving and lacks_a_spare(old.placed))
+            or (lacks_a_spare(old.placed) and _may_get_spares(situation, deployment, old))
         ):
             yield ReleaseMove(
                 old,
@@ -128,6 +134,15 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
             )
     if _is_stalled(situation, deployment) and (ahead := move_ahead_of_target(situation, deployment)):
         yield ahead
+
+
+def _may_get_spares(situation: Situation, deployment: Deployment, release: Release) -> bool:
+    """A cornered release that has yet to take over gets its spares now, while its old copies still serve."""
+    if release.serial == deployment.serving:
+        return True
+    serving = situation.state.release(deployment.serving)
+    is_a_move = serving and serving.version == release.version and release.serial == deployment.target
+    return bool(is_a_move) and intent.must_leave(situation, deployment)
 
 
 def is_called_off(situation: Situation, move: ReleaseMove) -> bool:

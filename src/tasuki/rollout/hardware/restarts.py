@@ -141,15 +141,6 @@ def _is_patient(situation: Situation, machine: MachineRecord) -> bool:
     return situation.now_s < machine.changed_s + situation.policy.settle_after_restarts_s
 
 
-def has_kept_a_rack_waiting(situation: Situation, generation: Generation) -> bool:
-    """Say whether a rack of these routes has long been next to restart. Rides in a row could starve it."""
-    for machine in situation.state.machines.values():
-        are_racks_next = machine.has_turn and machine.outdated.keys() <= situation.fabric.endpoints.keys()
-        if are_racks_next and not _is_patient(situation, machine):
-            return not machine.outdated.keys().isdisjoint(generation.routing.entries)
-    return False
-
-
 def _is_flipping(situation: Situation, in_use: list[Generation]) -> bool:
     """Say whether old routes are closing with every node in reach, and so are sure to end."""
     older = [each for each in in_use if each.stage is Stage.COMMITTED][:-1]

@@ -15,7 +15,7 @@ class AdminState(enum.Enum):
 
 
 class Cause(enum.Enum):
-    CLAIMED = "every deployment that crosses it rides it out, or has new routes that avoid it"
+    CLAIMED = "every deployment that crosses it has new routes that avoid it"
     RELEASED = "nothing needs it out of service any more"
     NEEDED = "traffic cannot do without it after all"
     EMPTY_FOR_LOADING = "it is proved empty, and lacks a segment or holds only retired ones"

@@ -63,15 +63,6 @@ class Policy:
 
     # Riding out planned outages
 
-    rides_out_reprogramming: bool = True
-    rides_out_drains: bool = True
-    rides_out_with_registers: bool = True
-    """Without these, the deployments concerned get detours. They are for comparisons."""
-    grants_hosts_early: bool = False
-    """Whether a drain takes a stateless copy as soon as its successor is placed. Under load it saves a drain
-    of 80 about a tenth of its time. It is off, since an edit may then replace the move, and the loss of the
-    other copy drops packets until that edit flips. Turn it on once packets can wait for another version.
-    See journal/decisions/who-rides-out-an-outage.md."""
     fresh_backups_after_s: float = 3.0
     """A deployment that has been on its backups for this long gets new routes, with backups of their own."""
     flows_return_within_s: float = 0.6

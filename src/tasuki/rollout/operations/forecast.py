@@ -30,6 +30,7 @@ from tasuki.rollout.rehearsing.rehearsal import granted_switches
 from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.routing import early_routes, rest, spares
 from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.view import backups
 from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker, run_here
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.situation import Situation
@@ -49,6 +50,7 @@ class RolloutForecast:
     detoured: tuple[Deployment, ...]
     waves: int
     expected_s: float
+    warnings: tuple[Reason, ...]
 
 
 class ReservedLink(NamedTuple):
@@ -87,7 +89,10 @@ def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -
     expected_s = generation_s = _generation_s(situation.state, chain.name)
     for wave in waves:
         expected_s += max(_time_to_load_s(situation, switch, generation_s) for switch in wave)
-    return RolloutForecast(tuple(sorted(lacking)), _crossing(situation, lacking), len(waves), expected_s)
+    warnings = backups.spent_by(situation, chain, placement)
+    return RolloutForecast(
+        tuple(sorted(lacking)), _crossing(situation, lacking), len(waves), expected_s, warnings
+    )
 
 
 def _generation_s(state: State, name: str) -> float:
@@ -116,12 +121,14 @@ def _time_to_load_s(situation: Situation, switch: str, generation_s: float) -> f
 
 
 def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
-    """Group switches so that no wave takes all copies of a segment, or all switches of an endpoint in use."""
+    """Group switches so that no wave takes a last copy, a rack's last switch, or a backup that turns keep."""
     needs = run_here(needs_by_switch(situation, waiting), situation.network)
+    groups = backups.alternatives_by_switch(situation, waiting)
     while waiting:
         wave = {waiting[0]}
         for switch in waiting:
-            if not any(need.is_unmet_without(switch, wave) for need in needs.get(switch, ())):
+            is_needed = any(need.is_unmet_without(switch, wave) for need in needs.get(switch, ()))
+            if not (is_needed or backups.should_await_a_return(groups.get(switch, ()), wave, wave)):
                 wave.add(switch)
         yield wave
         waiting = [switch for switch in waiting if switch not in wave]
@@ -145,7 +152,7 @@ def forecast_drain(
         asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
         granted = tuple(s for s in names if asked.node(s).admin_state is AdminState.DRAINED)
         return DrainForecast(granted, {s: (STOPPED,) for s in names if s not in granted}, (), (), {}, {})
-    draft, moved, stuck, degraded = yield from suppose_vacated(
+    draft, moved, stuck = yield from suppose_vacated(
         _without_deleted(present), name, names, allow_drops=allow_drops
     )
     claimed = yield from claim(draft)
@@ -165,9 +172,18 @@ def forecast_drain(
         detoured=tuple(sorted(deployment.name for deployment in _crossing(present, drained))),
         stuck=stuck,
         stranded=stranded,
-        degraded=tuple(sorted(degraded)),
+        degraded=tuple(sorted(_lacking_copies(claimed, frozenset(drained)))),
         fullest_links=(yield from in_worker(claimed, _fullest_links)),
     )
+
+
+def _lacking_copies(claimed: Situation, drained: frozenset[str]) -> Iterator[str]:
+    away = granted_switches(claimed) | drained
+    for deployment in claimed.state.deployments.values():
+        if serving := claimed.state.release(deployment.serving):
+            in_reach = backups.copies_in_reach(claimed.network, serving, away)
+            if min(map(len, in_reach)) < serving.chain.service.copies:
+                yield deployment.name
 
 
 def _fullest_links(claimed: Situation) -> tuple[ReservedLink, ...]:
@@ -206,11 +222,8 @@ def _harms_at_rest(switches: list[str], request: Maintenance, claimed: Situation
 
 def suppose_vacated(
     present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool = False
-) -> Procedure[tuple[Situation, set[str], Reasons, set[str]]]:
-    """Return a draft with no copies on these switches, and the deployments that moved and could not.
-
-    Last come those that would lack a spare when the switches are granted.
-    """
+) -> Procedure[tuple[Situation, set[str], Reasons]]:
+    """Return a draft with no copies on these switches, and the deployments that moved and could not."""
     asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
     draft = replace(
         present,
@@ -218,14 +231,12 @@ def suppose_vacated(
         memory=Memory(),
         policy=replace(present.policy, wait_for_rest_s=0, wait_for_room_s=0),
     )
-    moved, stuck, degraded = set[str](), dict[str, tuple[Reason, ...]](), set[str]()
-    if spares.are_rebuilt_afterwards(draft):
-        cornered = {key: move for key, move in wanted_moves(draft).items() if move.without_spares}
-        yield from _suppose_moves(draft, cornered, moved, stuck)
-        degraded = {move.old.chain.name for move in wanted_moves(draft).values()}
+    moved, stuck = set[str](), dict[str, tuple[Reason, ...]]()
+    cornered = {key: move for key, move in wanted_moves(draft).items() if move.without_spares}
+    yield from _suppose_moves(draft, cornered, moved, stuck)
     others = {key: move for key, move in wanted_moves(draft).items() if move.old.chain.name not in stuck}
     yield from _suppose_moves(draft, others, moved, stuck)
-    return draft, moved, stuck, degraded | stuck.keys()
+    return draft, moved, stuck
 
 
 def _suppose_moves(
@@ -264,7 +275,7 @@ def _suppose_move(
     if isinstance(outcome, Refusal) and move.without_spares:
         if plan := (yield from in_worker(draft, partial(displacing.find_plan, deployment.id, move))):
             return _suppose_room_made(draft, deployment, old, plan)
-    elif isinstance(outcome, Refusal) and spares.are_rebuilt_afterwards(draft):
+    elif isinstance(outcome, Refusal) and spares.is_room_scarce(draft):
         return outcome  # The searches for all such spares would take minutes.
     if isinstance(outcome, Refusal) and not move.successor:
         outcome = yield from admission.fitter.fit_in_pieces(

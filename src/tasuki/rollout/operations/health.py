@@ -13,8 +13,8 @@ from tasuki.place import SINGLE_FAILURE, single_failures
 from tasuki.place.routes.reasons import subject_of_pair
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
-from tasuki.rollout.operations.status import goes_round_briefly, lost_copies
-from tasuki.rollout.view.situation import Situation, in_words
+from tasuki.rollout.operations.status import lost_copies
+from tasuki.rollout.view.situation import Situation
 
 Grade = Literal["healthy", "degraded", "down"]
 
@@ -28,7 +28,7 @@ class Health:
 def health_of(situation: Situation, deployment: Deployment) -> Health:
     """A deployment is down if none of its flows has a path, and degraded if it has any lesser flaw.
 
-    An edit is no flaw, and nor is a detour round a switch that is reprogrammed for one.
+    An edit is no flaw, and nor is a detour that has backups of its own.
     """
     current = situation.state.current(deployment.id)
     release = situation.state.release(current.release) if current else None
@@ -60,11 +60,6 @@ def _flaws(
         )
     if lost := lost_copies(situation, deployment):
         yield Reason("lost_copies", f"{name} has lost {lost} {'copy' if lost == 1 else 'copies'}.")
-    if current.absences:
-        message = f"{name} does without {in_words(current.absences)} for a moment, and may lack a backup."
-        yield Reason("on_backups", message, subjects=tuple(sorted(current.absences)))
-    if goes_round_briefly(situation, current):
-        return
     if any(each.code == "link_capacity" for each in current.routing.warnings):
         yield Reason("link_capacity", f"A detour of {name} overloads a link.")
     # A machine or a domain that even its placement needs is a trait of the fabric, and only a warning.

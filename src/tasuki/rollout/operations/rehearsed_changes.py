@@ -19,6 +19,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import NetworkView
+from tasuki.place.redundancy import Remains, breaches
 from tasuki.rollout import intent
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
@@ -35,11 +36,12 @@ from tasuki.rollout.model.records import RETIREMENT
 from tasuki.rollout.model.room import charges_of
 from tasuki.rollout.model.state import State
 from tasuki.rollout.operations import forecast
+from tasuki.rollout.registers import handovers
 from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.rehearsing.at_rest import unfinished
 from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.routing import rest
-from tasuki.rollout.routing.harms import NO_ROUTES, harm
+from tasuki.rollout.routing.harms import NO_ROUTES, harm, unrouted_hand_overs
 from tasuki.rollout.view.jobs import (
     CallJob,
     Compiled,
@@ -307,7 +309,7 @@ def _cannot_drain(draft: Situation, remodelled: set[str]) -> Procedure[tuple[Rea
     for switch in _most_needed_first(calm.state, remodelled)[:_MOST_RESTARTS_TRIED]:
         if not at_rest.harm_of_draining(switch):
             continue
-        vacated, _, stuck, _ = yield from forecast.suppose_vacated(calm, "trial of a restart", (switch,))
+        vacated, _, stuck = yield from forecast.suppose_vacated(calm, "trial of a restart", (switch,))
         if harms := Rehearsal(vacated, granted).harm_of_draining(switch):
             message = f"{switch} must restart to change its model, and cannot be drained. {harms[0].message}"
             remedy = "Add room beside it first, in a change of its own."
@@ -329,30 +331,46 @@ def _most_needed_first(state: State, switches: set[str]) -> list[str]:
 
 
 def _harm_to(deployment: str, before: Situation, draft: Situation) -> tuple[Reason, ...]:
-    """List what a deployment's routes would lose by the change. A failure's cost does not count."""
+    """List what a deployment would lose by the change. A failure's cost does not count."""
     state = before.state
-    away = state.under_maintenance().intersection(state.nodes.out_of_service).union(before.observed.down)
-    new = _routes_without(away | misfits(draft).retired_switches, draft, deployment)
-    if not harm(NO_ROUTES, new):
+    old, new = (each.state.next_release(each.state.deployments[deployment]) for each in (before, draft))
+    if old is None or new is None:
         return ()
-    old = _routes_without(away, before, deployment)
-    # What a slowed link carries now is no excuse for it.
-    load = {link: mbps for link, mbps in old.load.items() if frozenset(link) not in draft.fabric.slowed_links}
-    return harm(replace(old, load=load), new)
-
-
-def _routes_without(away: frozenset[str], situation: Situation, deployment: str) -> Routing:
-    state = situation.state
-    release = state.next_release(state.deployments[deployment])
-    if release is None:
-        return NO_ROUTES
-    hosts = tuple(
-        tuple(c.switch for c in copies if c.switch not in away) for copies in release.placement.copies
+    away = state.under_maintenance().intersection(state.nodes.out_of_service).union(before.observed.down)
+    gone = away | misfits(draft).retired_switches
+    sources = handovers.sources(before, state.current(deployment), new)
+    holders = {
+        name: row for name, each in sources.items() if (row := tuple(s for s in each if s not in gone))
+    }
+    new_routes = _routes_without(gone, draft, deployment, new, holders)
+    if harm(NO_ROUTES, new_routes):
+        old_routes = _routes_without(away, before, deployment, old, {})
+        # What a slowed link carries now is no excuse for it.
+        slowed = draft.fabric.slowed_links
+        load = {link: mbps for link, mbps in old_routes.load.items() if frozenset(link) not in slowed}
+        if reasons := harm(replace(old_routes, load=load), new_routes):
+            remedy = "Drain the switch that holds the register first."
+            unrouted = unrouted_hand_overs(new_routes)
+            return tuple(replace(each, remedy=remedy) if each in unrouted else each for each in reasons)
+    return breaches(
+        Remains(before.network.without(Outage(away)), old.chain, old.hosts),
+        Remains(draft.network.without(Outage(gone)), new.chain, new.hosts),
     )
+
+
+def _routes_without(
+    away: frozenset[str],
+    situation: Situation,
+    deployment: str,
+    release: Release,
+    holders: Mapping[str, tuple[str, ...]],
+) -> Routing:
+    """Route a release, with the hand-over of its registers from their present `holders`."""
+    hosts = tuple(tuple(host for host in row if host not in away) for row in release.hosts)
     job = RouteJob(
-        deployment, release.chain, hosts, release.placement.routes, Outage(away), {}, with_backups=False
+        deployment, release.chain, hosts, release.placement.routes, Outage(away), holders, with_backups=False
     )
-    return job.run(situation.network, charges_of(state))
+    return job.run(situation.network, charges_of(situation.state))
 
 
 def _under_way(

@@ -11,7 +11,6 @@ from tasuki.rollout.draining.switches import held_by_failing_writes
 from tasuki.rollout.hardware import changes, departures
 from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import Maintenance, NodeRecord
@@ -125,15 +124,10 @@ def warnings_of_routes(situation: Situation, shown: Deployment) -> list[Reason]:
     """Give the placement's warnings, but name the single failures that would stop its present routes."""
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
-    if current is None or current.release != target.serial or goes_round_briefly(situation, current):
+    if current is None or current.release != target.serial:
         return list(target.placement.warnings)
     planned = [each for each in target.placement.warnings if each.code != SINGLE_FAILURE]
     return planned + [each for each in current.routing.warnings if each.code == SINGLE_FAILURE]
-
-
-def goes_round_briefly(situation: Situation, routes: Generation) -> bool:
-    """Say whether routes avoid a switch only while it is reprogrammed, so that they end within seconds."""
-    return any(map(situation.up, routes.missing - situation.state.requested()))
 
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:

@@ -19,6 +19,7 @@ from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.rehearsing.at_rest import Charges, FabricAtRest, HostRows, Posture
 from tasuki.rollout.routing.harms import harm
 from tasuki.rollout.routing.schedule import along, explicit_routes
+from tasuki.rollout.view.backups import breaches_by_taking
 from tasuki.rollout.view.route_jobs import RouteJob
 
 _AMPLE_ENTRIES = 4
@@ -38,13 +39,16 @@ class DrainRehearsal(FabricAtRest):
 
     def _drain(self, switch: str, postures: list[Posture], room: Charges) -> tuple[Reason, ...]:
         """Route everyone around a switch and note that as a step, or else say what harm it does."""
-        crossing = []
+        crossing, network = [], self._situation.network
         for posture in sorted(postures, key=lambda each: each.deployment):
             release = posture.release
             is_on_it = switch in release.placement.route_entries or switch in release.switches
             if is_on_it or isinstance(posture.routes, Routing):
                 if self._is_indispensable(switch, release, posture.hosts):
                     return (Reason("no_path", "It has a segment's last copy, or is a rack's last switch."),)
+                outage = Outage(self._absent)
+                if breaches := breaches_by_taking(network, release.chain, posture.hosts, outage, [switch]):
+                    return breaches
                 crossing.append(posture)
         moving = [each for each in crossing if carries_through(each.routes, switch)]
 

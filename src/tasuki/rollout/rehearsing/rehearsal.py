@@ -16,7 +16,7 @@ from collections.abc import Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Routing, is_overloaded
+from tasuki.place import Outage, Routing, is_overloaded
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.intent.pins import in_words_for
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -29,6 +29,7 @@ from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tasuki.rollout.routing import rest
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.routing.schedule import Schedule, merged
+from tasuki.rollout.view.backups import breaches_by_taking
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
@@ -194,6 +195,11 @@ def harm_on_the_coming_fabric(
     after = Rehearsal(coming, absent_before.union(switches))
     if spoiled := _spoiled_rollout(coming, absent_before, coming, after, besides=None):
         return (_needed_by(given, spoiled),)
+    for serving in filter(None, (state.release(each.serving) for each in state.deployments.values())):
+        outage = Outage(absent_before)
+        breaches = breaches_by_taking(coming.network, serving.chain, serving.hosts, outage, switches)
+        if breaches and not allow_drops:
+            return breaches
     before = Rehearsal(coming, absent_before) if rerouted else after
     for name, release in rerouted:
         old, new = (each.healed_routes(name, release) for each in (before, after))

@@ -179,5 +179,8 @@ def _undrainable(switch: str, why: Reason) -> Reason:
     if why.code in ("link_capacity", "route_entries"):
         message = f"{switch} would have to be reprogrammed, and its traffic has no detour. {why.message}"
         return replace(why, message=message, subjects=(switch, *why.subjects))
+    if why.code == "copies":
+        message = f"{switch} would have to be reprogrammed, and a deployment's min_copies cannot spare it."
+        return Reason("copies", message, subjects=(switch,), remedy="Add a link or a switch beside it.")
     message = f"{switch} would have to be reprogrammed, and some of its traffic has no other path."
     return Reason("no_path", message, subjects=(switch,), remedy="Add a link or a switch beside it.")

@@ -3,15 +3,14 @@
 A switch with a copy stays in service until the copy's successor has taken over, which takes an outage. During
 that time every new generation *keeps off* all the switches that are to leave, and the deployments that only
 cross them detour. So each deployment gets one generation, and the claim at the end has no deployment left to
-reroute. A deployment that only crosses the switches, and can ride the drain out on its backups, gets its
-generation after the grant.
+reroute.
 
 This grants nothing. To all other code those routes are passing detours round switches that are in service.
 So no failure beside them is final, and the plan is given up as soon as anything is obstructed: the detours
 then end, and `claims.py` claims the switches as if there had been no plan.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import filterfalse, islice
 
@@ -19,19 +18,13 @@ from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.plans import ReleasePlan, plans_of, unsettled
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import pace, spares
-from tasuki.rollout.view.jobs import Procedure
+from tasuki.rollout.routing import pace
 from tasuki.rollout.view.memory import DrainPlan
 from tasuki.rollout.view.situation import Situation
 
 
-def advance(
-    situation: Situation, riders: Callable[[frozenset[str]], Procedure[Iterable[int]]]
-) -> Procedure[None]:
-    """Begin a plan for switches that are newly asked for, bring the plan up to date, or end it.
-
-    `riders` finds the generations that could ride out the drain of some switches.
-    """
+def advance(situation: Situation) -> None:
+    """Begin a plan for switches that are newly asked for, bring the plan up to date, or end it."""
     state, memory = situation.state, situation.memory
     is_new = not state.requested() <= memory.drain_plan.requested
     plan = memory.drain_plan = replace(memory.drain_plan, requested=state.requested())
@@ -46,16 +39,10 @@ def advance(
     if not plan.leaving or _is_obstructed(situation) or situation.now_s > plan.began_s + longest_s:
         memory.drain_plan = DrainPlan(plan.requested)
         return
-    riding = frozenset([state.generations[number].deployment for number in (yield from riders(leaving))])
-    staying = spares.staying_on(situation, leaving)
-    if not situation.policy.grants_hosts_early:
-        riding -= {name for name in riding - staying if _has_a_copy_on(plans_of(state)[name], leaving)}
-    crossing = filterfalse((plan.excepted | riding).__contains__, _only_crossing(situation, leaving, staying))
+    crossing = filterfalse(plan.excepted.__contains__, _only_crossing(situation, leaving))
     memory.drain_plan = replace(
         plan,
         leaving=leaving,
-        riding=riding,
-        staying=staying,
         claimed_s=plan.claimed_s if plan.leaving <= leaving else situation.now_s,
         to_detour=frozenset(islice(crossing, situation.policy.detours_ahead_of_a_drain)),
     )
@@ -68,20 +55,14 @@ def _is_obstructed(situation: Situation) -> bool:
     return any(plan.deployment.stuck for plan in unsettled(state))
 
 
-def _only_crossing(situation: Situation, leaving: frozenset[str], staying: frozenset[str]) -> Iterator[str]:
+def _only_crossing(situation: Situation, leaving: frozenset[str]) -> Iterator[str]:
     """Yield the deployments to detour. They wait until all moves, which take longer, are placed."""
     plans = list(map(plans_of(situation.state).__getitem__, situation.state.deployments))
-    if not any(
-        _must_move(situation.state, plan, leaving) for plan in plans if plan.deployment.id not in staying
-    ):
+    if not any(_must_move(situation.state, plan, leaving) for plan in plans):
         for plan in plans:
             crosses = plan.generations and not leaving.isdisjoint(plan.generations[-1].routing.lasting)
             if crosses and plan.coming is plan.serving and plan.deployment.id not in situation.state.resting:
                 yield plan.deployment.id
-
-
-def _has_a_copy_on(plan: ReleasePlan, leaving: frozenset[str]) -> bool:
-    return any(not leaving.isdisjoint(release.switches) for release in plan.releases)
 
 
 def _must_move(state: State, plan: ReleasePlan, leaving: frozenset[str]) -> bool:
@@ -100,7 +81,7 @@ def to_keep_off(situation: Situation, deployment: str, release: Release) -> froz
     """Return the switches in service that a release's next routes should do without."""
     plan = situation.memory.drain_plan
     is_bound = deployment in plan.excepted or deployment in situation.state.resting
-    can_keep_off = deployment in plan.staying or plan.leaving.isdisjoint(release.switches)
+    can_keep_off = plan.leaving.isdisjoint(release.switches)
     return plan.leaving if can_keep_off and not is_bound else frozenset()
 
 

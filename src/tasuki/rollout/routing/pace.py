@@ -70,8 +70,6 @@ def _limit(situation: Situation, name: str, need: Need) -> float:
     if has_lost_a_part(situation, current):
         return math.inf
     is_moving = deployment.serving != deployment.target
-    if is_moving and name in memory.drain_plan.riding and not current.ride:
-        return 0  # The drain would wait for this flip, and can do without it.
     is_a_return = need is Need.CHANGE and not (is_moving or current.ride or memory.awaiting_rest)
     return min(policy.paced_returns, policy.paced_generations) if is_a_return else policy.paced_generations
 

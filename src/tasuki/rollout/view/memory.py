@@ -50,8 +50,7 @@ class DrainPlan:
     """New routes avoid the `leaving` switches, which are among the `requested`. See `drain_plan.py`.
 
     It `is_crowded` if many of them had copies. `claimed_s` is when some were last claimed. The deployments
-    `to_detour` are the next to get new routes only for the plan, and the `excepted` have no part in it. The
-    deployments that are `riding` can do without the switches, and get their new routes after the grant.
+    `to_detour` are the next to get new routes only for the plan, and the `excepted` have no part in it.
     """
 
     requested: frozenset[str] = frozenset()
@@ -61,9 +60,6 @@ class DrainPlan:
     claimed_s: float = -math.inf
     to_detour: frozenset[str] = frozenset()
     excepted: frozenset[str] = frozenset()
-    riding: frozenset[str] = frozenset()
-    staying: frozenset[str] = frozenset()
-    """The deployments that have only spares on the switches, and move those after the grant."""
 
 
 @dataclass(slots=True)

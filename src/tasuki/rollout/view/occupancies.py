@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from tasuki.fabric import Needs, StageLayout, StageUse, stage_use, sum_stage_use
 from tasuki.place import Occupancy, Routing, only_copies
+from tasuki.place.redundancy import is_guarded
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, mapped
@@ -165,10 +166,7 @@ def _loading(situation: Situation) -> set[str]:
 
 
 def _disturbed(state: State, loading: Set[str]) -> set[str]:
-    """Return the nodes of the deployments that are changing their routes, or ride out another outage.
-
-    Such a deployment can seldom ride out one more. It would need a detour, and later a way back.
-    """
+    """Return the nodes of the deployments that are changing their routes, or go round another outage."""
     nodes = set[str]()
     for plan in unsettled(state):
         running = [each for each in plan.generations if each.stage is not Stage.CLOSED]
@@ -206,6 +204,10 @@ def _pinned(situation: Situation, *, without: Collection[str]) -> set[str]:
             pinned.add(name)
     plans = _plans_without(state, without)
     pinned.update(_by_only_copy(plans))
+    drained, by_host = frozenset(situation.switches_in(AdminState.DRAINED)), releases_by_host(state.releases)
+    for release in {release for switch in drained for release in by_host.get(switch, {}).values()}:
+        if is_guarded(release.chain):
+            pinned |= only_copies(*release.placed, drained)
     if fabric.cut_switches:
         pinned |= _by_primary_switch_of_any(plans).keys() & fabric.cut_switches
     return pinned | _last_uplinks(situation, plans, away)

@@ -183,7 +183,9 @@ async def _plan(
     if isinstance(tried.outcome, Proposal):
         earlier.append(tried.outcome)
     taken_s = 0.0 if replayed else leader.situation().now_s - context.arrived_s  # A replay waits for packets.
-    plan = await asyncio.to_thread(views.plan, situation, wanted.name, tried.outcome, tenant, taken_s)
+    plan = await asyncio.to_thread(
+        views.plan, situation, wanted.name, wanted.service, tried.outcome, tenant, taken_s
+    )
     more: dict[str, object] = {"discarded": tried.discarded, "drift": views.drift(tried.drift)}
     if replayed and plan.after:
         too_big = sum(len(each.frame) > plan.after.tenant_mtu_bytes for each in replayed[1].packets)

@@ -1,4 +1,4 @@
-"""Aims a fault at one step of a ride: a deployment's time on its backups, while a switch is out by plan."""
+"""Aims a fault at one step of a detour, which a deployment takes while a switch is out by plan."""
 
 import contextlib
 import os
@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 
 from benchmarks.registers.stages import Stages
@@ -20,7 +21,7 @@ AIM_FOR_S = 8
 _OUT_FOR_S = 1
 
 Aim = Callable[[Note, str], bool]
-"""Says whether a generation's ride without a switch is one to aim at."""
+"""Says whether a generation's detour round a switch is one to aim at."""
 
 
 @contextlib.contextmanager
@@ -39,11 +40,15 @@ def following(processes: Processes, recorder: Recorder) -> Iterator[Stages]:
 def await_step(stages: Stages, step: str, rng: random.Random, is_wanted: Aim) -> tuple[Note, str] | None:
     """Return a generation that has just taken this step, and the switch that it does without."""
 
-    def absences() -> dict[tuple[int, str], bool]:
+    def newest() -> dict[str, Note]:
+        return {each["deployment"]: each for each in sorted(stages.generations, key=itemgetter("number"))}
+
+    def absences() -> dict[tuple[str, str], bool]:
+        """Says of each switch that a deployment goes round whether the routes through it have closed."""
         return {
-            (generation["number"], switch): is_granted
-            for generation in stages.generations
-            for switch, is_granted in generation["absences"].items()
+            (generation["deployment"], switch): len(stages.of(generation["deployment"])) == 1
+            for generation in newest().values()
+            for switch in generation["missing"]
             if is_wanted(generation, switch)
         }
 
@@ -58,14 +63,14 @@ def await_step(stages: Stages, step: str, rng: random.Random, is_wanted: Aim) ->
                 found = before.keys() - after.keys()
             else:
                 found = {key for key, is_granted in after.items() if is_granted and not before.get(key)}
-            riders = {each["number"]: each for each in stages.generations}
-            if found := sorted(key for key in found if key[0] in riders):
+            detours = newest()
+            if found := sorted(key for key in found if key[0] in detours):
                 break
         else:
             return None
     time.sleep(rng.uniform(0, _OUT_FOR_S) if step == "out" else 0)
-    number, switch = rng.choice(found)
-    return riders[number], switch
+    name, switch = rng.choice(found)
+    return detours[name], switch
 
 
 def members_of(generation: Note) -> set[str]:
@@ -73,8 +78,8 @@ def members_of(generation: Note) -> set[str]:
     return {each[role] for each in registers for role in ("owner", "standby", "arbiter") if each[role]}
 
 
-def is_without_a_member(generation: Note, switch: str) -> bool:
-    return switch in members_of(generation)
+def has_registers(generation: Note, _switch: str) -> bool:
+    return bool(members_of(generation))
 
 
 def loaders(processes: Processes) -> list[int]:

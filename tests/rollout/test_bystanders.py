@@ -1,16 +1,14 @@
-"""Bystanders ride out a planned outage on their backups, and get a detour only where they cannot."""
+"""A bystander of a planned outage first gets a detour, with backups of its own, and loses nothing."""
 
 from collections import Counter
 from dataclasses import replace
 
 import pytest
-from msgspec import structs
 
 from tasuki.fabric import Fabric
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, Totals, intent, packet_counts
+from tasuki.rollout import AdminState, Build, Generation, intent, packet_counts
 from tasuki.rollout.operations.health import health_of
-from tasuki.rollout.view.occupancies import occupancy
-from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.scenario import Scenario
 from tests.rollout.test_drain_plan import generations_until
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
@@ -34,8 +32,8 @@ def put(cluster: Scenario, name: str, hosts: str, **options) -> None:
     cluster.acknowledge(name, build, cluster.propose(name, build, frozenset("pqmn").difference(hosts)))
 
 
-def with_a_bystander(drawn: Fabric | None = None, policy=DEFAULT_POLICY, **options) -> Scenario:
-    cluster = Scenario(drawn or ladder(), policy)
+def with_a_bystander(drawn: Fabric | None = None, **options) -> Scenario:
+    cluster = Scenario(drawn or ladder())
     put(cluster, "a", "pq", **options)
     cluster.settle()
     cluster.until(lambda: cluster.deployment("a").live_version)
@@ -70,30 +68,10 @@ def reprogram(cluster: Scenario, switch: str) -> Counter[str]:
 
 
 @pytest.mark.parametrize("kind", ["idle", "relay", "host", "spare"])
-def test_a_bystander_keeps_its_generation_and_loses_nothing(kind):
+def test_a_bystander_leaves_in_one_generation_and_returns_in_another(kind):
     cluster = with_a_bystander()
-    assert reprogram(cluster, role(cluster, kind)) == {"b": 1}
-    assert routes(cluster).ride is None
+    assert reprogram(cluster, role(cluster, kind)) == {"a": 2, "b": 1}
     cluster.expect_nothing_lost()
-
-
-def test_without_rides_it_needs_one_generation_to_leave_and_one_to_return():
-    cluster = with_a_bystander(policy=replace(DEFAULT_POLICY, rides_out_reprogramming=False))
-    assert reprogram(cluster, role(cluster, "relay")) == {"a": 2, "b": 1}
-
-
-def test_placers_are_told_to_spare_the_switches_of_a_rider_until_it_is_back():
-    cluster = with_a_bystander()
-
-    def disturbed() -> frozenset[str]:
-        return occupancy(cluster.situation, besides="c").disturbed
-
-    assert not disturbed()
-    put(cluster, "b", switch := role(cluster, "relay"), pps=1)
-    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING)
-    assert disturbed() == routes(cluster).routing.lasting & cluster.fabric.switches.keys()
-    cluster.until(lambda: cluster.deployment("b").live_version)
-    assert not disturbed()
 
 
 def test_it_is_degraded_only_meanwhile():
@@ -105,42 +83,14 @@ def test_it_is_degraded_only_meanwhile():
     before = reasons()
     put(cluster, "b", switch := role(cluster, "relay"), pps=1)
     cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING)
-    assert reasons() - before == {"on_backups"}
+    assert "single_failure" in reasons() - before
     cluster.until(lambda: cluster.situation.in_service(switch))
-    cluster.wait(0.5)
+    cluster.settle()
     assert reasons() == before
 
 
-def test_a_long_outage_begins_at_once_and_gets_fresh_routes_afterwards():
-    cluster = with_a_bystander(ladder(reprogram_ms=25_000))
-    first, switch = routes(cluster).number, role(cluster, "relay")
-    put(cluster, "b", switch, pps=1)
-    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING)
-    assert routes(cluster).number == first
-    cluster.until(
-        lambda: first not in cluster.leader.state.generations, DEFAULT_POLICY.fresh_backups_after_s + 2
-    )
-    assert switch not in routes(cluster).routing.lasting
-    cluster.expect_nothing_lost()
-
-
-def test_a_rate_that_would_overflow_a_buffer_gets_a_detour():
-    cluster = with_a_bystander(ladder(mbps=9000, backup_mbps=9000), pps=1_000_000)
-    assert reprogram(cluster, role(cluster, "relay"))["a"] == 2
-
-
-@pytest.mark.parametrize(("min_copies", "rides"), [(1, True), (2, False)])
-def test_a_tenant_that_asks_for_more_copies_gets_a_detour_before_the_grant(min_copies, rides):
-    cluster = Scenario(small_clos(pods=3, racks=4, spines=3))
-    cluster.deploy("a", "x", min_copies=min_copies)
-    first = routes(cluster)
-    switch = min(first.routing.lasting & cluster.fabric.switches.keys() - set(first.hosts[0]))
-    assert drain(cluster, [switch]).state == "ready"
-    assert (routes(cluster).number == first.number) == rides
-
-
-def test_the_backups_of_all_riders_must_fit_a_link_together():
-    """Each backup has room for one of two deployments. So one rides, and the other is routed by way of q."""
+def test_the_detours_of_all_bystanders_must_fit_a_link_together():
+    """Each backup has room for one of two deployments."""
     cluster = with_a_bystander(ladder(backup_mbps=3))
     put(cluster, "c", "pq")
     cluster.until(lambda: cluster.deployment("c").live_version)
@@ -152,17 +102,15 @@ def test_the_backups_of_all_riders_must_fit_a_link_together():
             or cluster.leader.state.node("m").blocked
         )
     )
-    riding = [each for each in cluster.leader.state.generations.values() if each.ride and each.ride.load]
-    assert len(riding) <= 1
     cluster.expect_nothing_lost()
 
 
-def test_a_drain_is_granted_before_any_new_routes_and_the_switch_can_be_powered_off():
+def test_a_drain_is_granted_after_the_detour_and_the_switch_can_be_powered_off():
     cluster = with_a_bystander()
     first, switch = routes(cluster).number, role(cluster, "relay")
     cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
     cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.DRAINED)
-    assert routes(cluster).number == first
+    assert routes(cluster).number != first
     cluster.wiring.kill(switch)
     cluster.until(lambda: first not in cluster.leader.state.generations, 3)
     assert switch not in routes(cluster).routing.lasting
@@ -179,43 +127,23 @@ def test_a_host_is_granted_only_once_its_successor_has_taken_over():
     assert len(hosts) == 2 and host not in hosts
 
 
-def test_if_the_policy_says_so_a_host_is_granted_while_its_successor_is_still_being_loaded():
-    cluster = with_a_bystander(ladder(reprogram_ms=2000), replace(DEFAULT_POLICY, grants_hosts_early=True))
-    first, host = routes(cluster).number, role(cluster, "host")
-    assert drain(cluster, [host]).state == "ready"
-    assert routes(cluster).number == first and cluster.situation.reprogramming()
-    cluster.until(lambda: host not in cluster.leader.state.releases[routes(cluster).release].switches)
-    cluster.expect_nothing_lost()
-
-
-def test_flows_return_when_a_drain_is_withdrawn_before_fresh_routes_are_laid():
-    cluster = with_a_bystander(policy=replace(DEFAULT_POLICY, pace_above_pps=0, paced_generations=1))
-    first, switch = routes(cluster).number, role(cluster, "relay")
-    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
-    cluster.until(lambda: routes(cluster).absences)
-    cluster.change(intent.end_maintenance, "m", "operator")
-    cluster.until(lambda: not routes(cluster).ride)
-    assert routes(cluster).number == first
-    cluster.expect_nothing_lost()
-
-
-def test_a_new_leader_carries_a_ride_on_from_every_step():
-    cluster = with_a_bystander()
-    first, seen = routes(cluster).number, []
-    put(cluster, "b", role(cluster, "host"), pps=1)
+def test_a_new_leader_carries_an_outage_on_from_every_step():
+    cluster, seen = with_a_bystander(), []
+    put(cluster, "b", host := role(cluster, "host"), pps=1)
 
     def has_ended() -> bool:
-        if (ride := cluster.stored.current("a").ride) not in seen[-1:]:
-            seen.append(ride)
+        stored = cluster.stored
+        step = stored.node(host).admin_state, [each.stage for each in stored.generations_of("a")]
+        if step not in seen[-1:]:
+            seen.append(step)
             cluster.leader = None
-        return len(seen) > 2 and ride is None and cluster.leader is not None
+        return len(seen) > 4 and host in stored.current("a").hosts[0] and cluster.leader is not None
 
     cluster.until(has_ended)
-    assert routes(cluster).number == first
     cluster.expect_nothing_lost()
 
 
-def test_a_failure_of_the_backup_in_use_costs_only_the_packets_of_its_first_second():
+def test_a_failure_of_the_only_way_left_costs_only_the_packets_of_its_first_second():
     cluster = with_a_bystander(ladder(reprogram_ms=2500))
     relay, backup = role(cluster, "relay"), role(cluster, "idle")
     put(cluster, "b", relay, pps=1)
@@ -250,16 +178,14 @@ def reload_a_host_that_is_slow_to_get_its_entries() -> None:
     cluster = Writing(ladder())
     put(cluster, "a", "pq")
     cluster.until(lambda: cluster.promises.answered["a"] > 5)
-    first, host = routes(cluster).number, role(cluster, "host")
-    put(cluster, "b", host, pps=1)
-    cluster.until(lambda: routes(cluster).granted)
+    put(cluster, "b", host := role(cluster, "host"), pps=1)
+    cluster.until(lambda: cluster.situation.admin_state(host) is AdminState.REPROGRAMMING)
     cluster.starved, answered = host, cluster.promises.answered["a"]
     cluster.until(lambda: cluster.situation.in_service(host))
     assert cluster.promises.answered["a"] > answered, "writes wait for the host"
     cluster.wait(0.7)
     cluster.starved = None
-    cluster.until(lambda: not routes(cluster).ride)
-    assert routes(cluster).number == first
+    cluster.until(lambda: host in routes(cluster).hosts[0])
     cluster.expect_nothing_lost()
 
 
@@ -269,27 +195,3 @@ def test_writes_go_on_without_a_host_which_returns_only_once_it_has_them(monkeyp
     with pytest.raises(BrokenPromiseError) as caught:
         reload_a_host_that_is_slow_to_get_its_entries()
     assert caught.value.promise == ONE_VERSION
-
-
-def test_a_host_is_stored_as_counting_before_it_can_return():
-    """Otherwise a crash just after its return could take counts, and no loss would be reported."""
-    cluster = with_a_bystander()
-    host, first = role(cluster, "host"), routes(cluster).number
-    segment = cluster.leader.state.target(cluster.deployment("a")).chain.segments[0].id
-    process = cluster.wiring.processes[host]
-    report = process.report
-
-    def with_counting(**options):
-        made = report(**options)
-        return made and structs.replace(made, counting=() if made.generations[first].left_for else (segment,))
-
-    process.report, process.stirred, process._last_report = with_counting, True, ()
-    cluster.until(lambda: cluster.stored.tallies[host].counting)
-    put(cluster, "b", host, pps=1)
-    cluster.until(lambda: routes(cluster).granted)
-    assert not cluster.stored.tallies[host].counting
-    cluster.until(lambda: not cluster.stored.current("a").absences)
-    while routes(cluster).ride:
-        assert cluster.stored.tallies[host].counting == (segment,)
-        cluster.tick(cluster.send_packets)
-    assert not cluster.leader.state.totals.get("a", Totals()).counter_losses

@@ -1,35 +1,35 @@
-"""The promises hold whatever strikes a ride, and the checks notice a leader that cuts a step short."""
+"""The promises hold whatever strikes an outage, and the checks notice a leader that cuts a step short."""
 
 from collections import Counter
 
 import pytest
 
-from tasuki.rollout.draining import boarding
-from tasuki.rollout.routing import riding_out
+from tasuki.rollout.draining import detours, switches
+from tests.simulator.detours import DetouringWorld
 from tests.simulator.promises import NO_DROPS, BrokenPromiseError
-from tests.simulator.rides import RidingWorld
 from tests.simulator.world import World
 
 
 @pytest.mark.parametrize("first", range(0, 48, 8))
-def test_every_promise_holds_whatever_strikes_a_ride(first):
+def test_every_promise_holds_whatever_strikes_an_outage(first):
     struck = Counter()
     for seed in range(first, first + 8):
-        (world := RidingWorld(seed)).run()
+        (world := DetouringWorld(seed)).run()
         struck += world.struck
     assert len(struck) >= 3
 
 
 def grants_a_switch_that_has_not_left(patch):
-    patch.setattr(riding_out, "has_left", lambda _, generation, switch: switch in generation.absences)
+    patch.setattr(switches, "may_go", lambda *_: True)
 
 
-def checks_no_link(patch):
-    patch.setattr(boarding, "_fits", lambda *_, **__: True)
+def checks_no_detour(patch):
+    patch.setattr(detours, "harm", lambda *_, **__: ())
+    patch.setattr(detours, "needless_harm", lambda *_: ())
 
 
 @pytest.mark.parametrize(
-    ("mutate", "world"), [(grants_a_switch_that_has_not_left, RidingWorld), (checks_no_link, World)]
+    ("mutate", "world"), [(grants_a_switch_that_has_not_left, DetouringWorld), (checks_no_detour, World)]
 )
 def test_a_hasty_leader_is_caught(mutate, world, monkeypatch):
     def broken_promise(seed):

@@ -1,7 +1,7 @@
-"""A world in which deployments often ride out outages, and something is aimed at each step of a ride.
+"""A world in which deployments often detour round outages, and something is aimed at each step of one.
 
 What strikes is a failure of the leaving switch or of a node that stands in for it, the loss of the leader, a
-slow link, or an operation that ends the ride. Tenants write entries all the while. Half of all seeds spare
+slow link, or an operation that ends the detour. Tenants write entries all the while. Half of all seeds spare
 the data plane, and must then lose and reorder nothing.
 """
 
@@ -11,17 +11,16 @@ from collections.abc import Callable, Hashable
 from dataclasses import replace
 from functools import partial
 
-from tasuki.rollout import Generation, intent
+from tasuki.rollout import AdminState, Generation, Stage, intent
 from tests.simulator import tenants
 from tests.simulator.world import Weather, World
 from tests.simulator.writes import WritingWorld
 
 OUTAGES_MS = (200, 200, 1000, 1000, 4000)
-"""The longest outlasts `Policy.fresh_backups_after_s`."""
 BETWEEN_STRIKES_S = 1.5
 
 
-class RidingWorld(WritingWorld):
+class DetouringWorld(WritingWorld):
     """`struck` counts the strikes by the step that they were aimed at."""
 
     sizes = (12, 16)
@@ -66,33 +65,34 @@ class RidingWorld(WritingWorld):
             self._aim = step, self._steps()[step](), int(self.rng.expovariate(1 / 10))
             self._next_aim_s = self.now_s + BETWEEN_STRIKES_S
 
-    def _riding(self) -> list[Generation]:
-        return [generation for generation in self.stored.generations.values() if generation.ride]
+    def _leaving(self, generation: Generation) -> set[str]:
+        """Returns the switches out of service that a generation crosses, or goes round."""
+        return self.stored.nodes.out_of_service.keys() & (generation.routing.lasting | generation.missing)
+
+    def _detouring(self) -> list[Generation]:
+        return [generation for generation in self.stored.generations.values() if self._leaving(generation)]
 
     def _steps(self) -> dict[str, Callable[[], set[Hashable]]]:
-        """Gives, for each step of a ride, a set that gains a member as the step is taken."""
+        """Gives, for each step of an outage, a set that gains a member as the step is taken."""
 
-        def stored(is_so: Callable[[Generation], object]) -> set[Hashable]:
-            return {(each.number, *each.absences.values()) for each in self._riding() if is_so(each)}
+        def switches(*states: AdminState) -> set[Hashable]:
+            nodes = self.stored.nodes.items()
+            return {(name, node.pipeline.number) for name, node in nodes if node.admin_state in states}
 
-        def on_switches(is_so: Callable[..., object]) -> set[Hashable]:
-            processes, found = self.wiring.processes, set()
-            for generation in self._riding():
-                for switch in generation.absences.keys() & processes.keys():
-                    progress = processes[switch].machine.progress().get(generation.number)
-                    if progress and is_so(processes[switch], progress):
-                        found.add((generation.number, switch, processes[switch].pipeline.number))
-            return found
+        def detours(stage: Stage) -> set[Hashable]:
+            return {each.number for each in self._detouring() if each.stage is stage}
+
+        def loaded() -> set[Hashable]:
+            processes = self.wiring.processes.items()
+            return {(name, each.pipeline.number) for name, each in processes if not each.loading}
 
         return {
-            "an order": partial(stored, lambda each: each.absences),
-            "an empty switch": partial(on_switches, lambda _, progress: progress.left_for),
-            "a grant": partial(stored, lambda each: each.granted),
-            "an outage": partial(on_switches, lambda process, _: process.loading),
-            "the end of an outage": partial(on_switches, lambda p, each: each.is_unloaded and not p.loading),
-            "a return": lambda: {
-                (each.number, each.ride.returned_s) for each in self._riding() if not each.absences
-            },
+            "a claim": partial(switches, AdminState.DRAINING),
+            "a detour": partial(detours, Stage.COMMITTED),
+            "a grant": partial(switches, AdminState.DRAINED),
+            "an outage": partial(switches, AdminState.REPROGRAMMING),
+            "the end of an outage": loaded,
+            "a return": partial(switches, AdminState.IN_SERVICE),
         }
 
     def _watch(self) -> None:
@@ -103,10 +103,10 @@ class RidingWorld(WritingWorld):
         if seen is not None and self._steps()[step]() <= seen:
             return
         self._aim = (step, None, turns - 1) if turns else None
-        if not turns and (riding := self._riding()):
+        if not turns and (struck := self._detouring() or list(self.stored.generations.values())):
             self.note(f"? a strike at {step}")
             self.struck[step] += 1
-            self._strike(self.rng.choice(riding))
+            self._strike(self.rng.choice(struck))
 
     def _strike(self, generation: Generation) -> None:
         if self.rng.random() < 0.5:
@@ -123,10 +123,13 @@ class RidingWorld(WritingWorld):
             self.after(self.rng.uniform(1, 5), partial(setattr, self, "has_election", True))
 
     def _near(self, generation: Generation) -> str:
-        """Picks a leaving switch, a neighbour, a node that stands in for it, or a register's member."""
-        nodes, leaving = generation.routing.entries.keys(), set(generation.absences)
+        """Picks a leaving switch, a neighbour, a switch that carries the flows, or a register's member."""
+        nodes, leaving = (
+            generation.routing.entries.keys() or self.fabric.switches.keys(),
+            self._leaving(generation),
+        )
         neighbours = {each for switch in leaving for each in self.fabric.neighbours[switch] if each in nodes}
-        standing_in = generation.carrying - generation.routing.carrying
+        standing_in = generation.routing.carrying & self.fabric.switches.keys()
         return self.rng.choice(
             sorted(self.rng.choice([leaving, neighbours, standing_in, generation.members]) or nodes)
         )
@@ -149,7 +152,7 @@ class RidingWorld(WritingWorld):
             self.after(self.rng.uniform(0.5, 4), partial(self.out_of_reach.discard, node))
 
     def _replace(self, generation: Generation) -> None:
-        """Withdraws the drain, or else edits the deployment that rides."""
+        """Withdraws the drain, or else edits the deployment that detours."""
         state = self.leader and self.leader.state
         deployment = state and state.deployments.get(generation.deployment)
         if state and "m" in state.maintenance and not self.leader.has_requests:

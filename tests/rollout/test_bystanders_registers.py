@@ -1,10 +1,9 @@
-"""One switch of a register rides out an outage at a time, and every write stays on two members."""
+"""A register's member is replaced before its switch is taken, so one failure meanwhile undoes no write."""
 
 from dataclasses import replace
 
 import pytest
 
-from tasuki.place import Network
 from tasuki.rollout import AdminState, Generation
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_maintenance import drain
@@ -28,6 +27,10 @@ def member(cluster: Scenario, role: str) -> str:
     return {"owner": owner, "standby": standby, "arbiter": routing.arbiters["a:r0"]}[role]
 
 
+def is_out(cluster: Scenario, switch: str) -> bool:
+    return cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING
+
+
 def load(cluster: Scenario, *switches: str, blocks: int = 2) -> None:
     build = cluster.build("b", "x", blocks=blocks, copies=len(switches), pps=1)
     others = frozenset(cluster.fabric.switches).difference(switches)
@@ -43,21 +46,21 @@ def expect_one_history(cluster: Scenario, *, nodes_failed: bool = False) -> None
 
 
 @pytest.mark.parametrize("role", ["owner", "standby", "arbiter"])
-def test_a_member_is_reprogrammed_with_no_new_generation(role):
+def test_a_member_is_replaced_before_it_is_reprogrammed(role):
     cluster = with_a_register()
-    first = routes(cluster).number
-    load(cluster, member(cluster, role))
+    load(cluster, switch := member(cluster, role))
+    cluster.until(lambda: is_out(cluster, switch))
+    assert switch not in routes(cluster).members
     cluster.until(lambda: cluster.deployment("b").live_version)
     expect_one_history(cluster)
-    assert (routes(cluster).number, routes(cluster).ride) == (first, None)
 
 
-def test_two_members_are_never_out_together():
+def test_no_member_is_out_although_two_are_to_be_reprogrammed():
     cluster = with_a_register()
     load(cluster, member(cluster, "owner"), member(cluster, "arbiter"))
 
     def is_live() -> bool:
-        assert len(routes(cluster).members.intersection(routes(cluster).absences)) < 2
+        assert not any(is_out(cluster, each) for each in routes(cluster).members)
         return bool(cluster.deployment("b").live_version)
 
     cluster.until(is_live)
@@ -87,7 +90,7 @@ def test_no_shown_write_is_lost_with_any_member_during_an_outage(out, lost):
     cluster = with_a_register()
     switch, victim = member(cluster, out), member(cluster, lost)
     load(cluster, switch)
-    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.until(lambda: is_out(cluster, switch))
     cluster.wait(0.6)
     cluster.fail_node(victim, "kill", 12)
     expect_one_history(cluster, nodes_failed=True)
@@ -99,25 +102,13 @@ def test_flows_go_on_after_the_loss_of_a_streams_relay_during_an_outage(out, rel
     cluster = with_a_register()
     switch, writes = member(cluster, out), routes(cluster).routing.side_paths.writes[0]
     load(cluster, switch)
-    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.until(lambda: is_out(cluster, switch))
     cluster.wait(0.3)
     failed_s = cluster.now_s
     cluster.fail_node(writes[relay], "kill", 5)
     cluster.wait(12)
     assert all(each.delivered for each in cluster.promises.packets if 1 < each.sent_s - failed_s < 8)
     expect_one_history(cluster, nodes_failed=True)
-
-
-def test_a_holder_stays_unless_the_other_two_members_are_as_far_apart_as_the_holders():
-    cluster = with_a_register()
-    owner, standby, arbiter = (member(cluster, role) for role in ("owner", "standby", "arbiter"))
-    switches = cluster.fabric.switches | {arbiter: replace(cluster.fabric.switches[arbiter], domain=owner)}
-    cluster.leader, cluster.fabric = None, replace(cluster.fabric, switches=switches)
-    cluster.network = Network(cluster.fabric)
-    cluster.settle()
-    load(cluster, standby)
-    cluster.until(lambda: cluster.situation.admin_state(standby) is AdminState.REPROGRAMMING)
-    assert standby not in routes(cluster).members
 
 
 @pytest.mark.parametrize("seconds", [3, 15])
@@ -128,7 +119,7 @@ def test_a_pause_of_the_holder_that_is_left_costs_time_and_only_the_packets_of_i
     cluster = with_a_register()
     switch, victim = member(cluster, out), member(cluster, paused)
     load(cluster, switch)
-    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.until(lambda: is_out(cluster, switch))
     cluster.fail_node(victim, "pause", seconds)
     failed_s = cluster.now_s
     expect_one_history(cluster, nodes_failed=True)
@@ -143,7 +134,7 @@ def test_flows_go_on_after_the_loss_of_a_relay_during_a_members_outage(out, stre
     path = sides.writes[0] if stream == "writes" else sides.witnesses[0].path
     victim = min(set(path) - routes(cluster).members)
     load(cluster, switch)
-    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.until(lambda: is_out(cluster, switch))
     cluster.wait(0.3)
     cluster.fail_node(victim, "kill", 5)
     failed_s = cluster.now_s
