@@ -11,7 +11,7 @@ private state, ignored writes and counters, and once left a tenant down for good
 
 An agent runs the ordinary `Device`, `Node` and `NodeMachine`. Its packet loop is the reference `PacketLoop`, of which **the switch is a cache**: it takes over an entry whose
 rule only runs or forwards, and gives every other packet to the agent. So holds, buffers, resumed packets and hand-overs are the machine's as ever.
-No message and no state of the forwarding protocol changed, and the leader knows only that such a fabric [rides out](../../src/tasuki/rollout/draining/boarding.py) no outage.
+No message and no state of the forwarding protocol changed, and the leader knows only that such a fabric rides out no outage.
 That is why no new model was written.
 
 | what had to be true | how |

@@ -149,7 +149,7 @@ Only the safety of a member's outage is modelled, by `members.py` on the model o
 
 ## How it was built
 
-`forwarding/machine/leaving.py` has rules 2 to 4, `outages.py` rules 5 to 8, and `registers/switchover.py` the holders' part. [forwarding.md](../../docs/design/forwarding.md#planned-outages) has the rules as they now are.
+`forwarding/machine/leaving.py` has rules 2 to 4, `outages.py` rules 5 to 8, and `registers/switchover.py` the holders' part. forwarding.md has the rules as they now are.
 
 | the model, or the plan | what was built, and why |
 |---|---|

@@ -50,10 +50,14 @@ def answer_of_a_switch_that_fails(feed):
     return answer
 
 
-def with_a_write_that_fails(*, is_slow: bool = False, earlier_writes: tuple[str, ...] = ()) -> Failing:
+def with_a_write_that_fails(
+    *, is_slow: bool = False, earlier_writes: tuple[str, ...] = (), awaits_return: bool = False
+) -> Failing:
+    """If it `awaits_return`, `a` is back from its detour round `b`. New routes begin their feeds afresh."""
     cluster = Failing()
     cluster.deploy("a", "xy")
     cluster.deploy("b", "z")
+    cluster.until(lambda: not (awaits_return and cluster.leader.state.current("a").missing))
     for table in earlier_writes:
         cluster.leader.write("a", {(table, 1): 1})
         cluster.until(lambda: not cluster.leader.asked)
@@ -232,11 +236,11 @@ def test_the_checks_notice_routes_that_are_committed_before_they_are_level(monke
 
 
 def test_a_feed_that_keeps_failing_is_sent_ever_more_seldom():
-    cluster, sent = with_a_write_that_fails(), []
+    cluster, sent = with_a_write_that_fails(awaits_return=True), []
     deliver = cluster._deliver_feeds
 
     def count_and_deliver():
-        sent.extend((node, feed.segment) for node, feed, _ in cluster.feeds if feed.records)
+        sent.extend(node for node, feed, _ in cluster.feeds if feed.records)
         deliver()
 
     cluster._deliver_feeds = count_and_deliver

@@ -59,7 +59,7 @@ def too_few_copies(chain: Chain, segment: int) -> Reason:
 
 
 @dataclass(frozen=True, slots=True)
-class Remains:
+class Reach:
     """A deployment's copies, on what is left of the fabric."""
 
     view: NetworkView
@@ -98,7 +98,7 @@ def is_guarded(chain: Chain) -> bool:
     return chain.service.min_copies > 1
 
 
-def breaches(before: Remains, after: Remains) -> tuple[Reason, ...]:
+def breaches(before: Reach, after: Reach) -> tuple[Reason, ...]:
     """Say how a change would break the first two rules. What was lacking before is not held against it.
 
     The loss of a flow's last path is no breach. `allow_drops` decides on that, for each pair of ports.

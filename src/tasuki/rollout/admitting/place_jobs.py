@@ -12,7 +12,7 @@ from tasuki.place import (
     lacks_a_spare,
     lacks_room,
 )
-from tasuki.place.redundancy import Remains, copies_to_spare
+from tasuki.place.redundancy import Reach, copies_to_spare
 from tasuki.place.transit import backbone
 from tasuki.rollout import intent
 from tasuki.rollout.intent import layouts
@@ -108,7 +108,7 @@ def _run_in_reach(job: PlaceJob, network: Network) -> Placement | Refusal:
     cut_off, has_enough = set[str](), True
     for chain, placement in filter(None, (job.previous, job.serving) if network.fabric.drained_links else ()):
         hosts = [[copy.switch for copy in copies] for copies in placement.copies]
-        in_reach = Remains(network.without(Outage()), chain, hosts).copies_in_reach()
+        in_reach = Reach(network.without(Outage()), chain, hosts).copies_in_reach()
         cut_off.update(*(set(row) - left for row, left in zip(hosts, in_reach, strict=True) if left))
         has_enough &= all(copies_to_spare(job.chain.service, left) >= 0 for left in in_reach if left)
     if cut_off:

@@ -19,7 +19,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import NetworkView
-from tasuki.place.redundancy import Remains, breaches
+from tasuki.place.redundancy import Reach, breaches
 from tasuki.rollout import intent
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
@@ -353,8 +353,8 @@ def _harm_to(deployment: str, before: Situation, draft: Situation) -> tuple[Reas
             unrouted = unrouted_hand_overs(new_routes)
             return tuple(replace(each, remedy=remedy) if each in unrouted else each for each in reasons)
     return breaches(
-        Remains(before.network.without(Outage(away)), old.chain, old.hosts),
-        Remains(draft.network.without(Outage(gone)), new.chain, new.hosts),
+        Reach(before.network.without(Outage(away)), old.chain, old.hosts),
+        Reach(draft.network.without(Outage(gone)), new.chain, new.hosts),
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Mapping, Set
 
 from tasuki.fabric import Reason
 from tasuki.place import Chain, Network, Outage, Placement, each_copy, redundancy
-from tasuki.place.redundancy import HostRows, Remains
+from tasuki.place.redundancy import HostRows, Reach
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.view.situation import Situation, in_words
@@ -18,14 +18,14 @@ def breaches_by_taking(
     if not redundancy.is_guarded(chain):
         return ()
     before, after = (
-        Remains(network.without(Outage(away, outage.links)), chain, hosts)
+        Reach(network.without(Outage(away, outage.links)), chain, hosts)
         for away in (outage.nodes | outage.draining, outage.nodes.union(outage.draining, switches))
     )
     return redundancy.breaches(before, after)
 
 
 def copies_in_reach(network: Network, release: Release, away: frozenset[str]) -> list[set[str]]:
-    return Remains(network.without(Outage(away)), release.chain, release.hosts).copies_in_reach()
+    return Reach(network.without(Outage(away)), release.chain, release.hosts).copies_in_reach()
 
 
 def last_backups(situation: Situation) -> tuple[frozenset[str], frozenset[str]]:
