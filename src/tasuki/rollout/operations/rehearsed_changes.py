@@ -19,7 +19,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import NetworkView
-from tasuki.place.redundancy import Reach, breaches
+from tasuki.place.redundancy import CopiesInView, breaches
 from tasuki.rollout import intent
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
@@ -126,7 +126,7 @@ def _rehearse_once(
         asked = decide(before)
     if isinstance(asked, Refusal):
         return ChangeVerdict(reasons=asked.reasons)
-    if asked.changed_tables(before.state) <= {"carried_out"}:
+    if asked.changed_tables(before.state) <= {"carried_out", "spent_keys"}:
         return ChangeVerdict()
     needed = _for_a_worker(replace(before, state=asked))
     attempt = partial(_rehearse, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
@@ -210,7 +210,7 @@ def _for_a_worker(situation: Situation) -> State:
         tallies=Tallies(),
         totals=IndexedTable(),
     )
-    state.carried_out, state.turned_down = IndexedTable(), IndexedTable()
+    state.carried_out, state.turned_down, state.spent_keys = IndexedTable(), IndexedTable(), IndexedTable()
     state.set_topology(changes.topology_of(situation))
     return state
 
@@ -353,8 +353,8 @@ def _harm_to(deployment: str, before: Situation, draft: Situation) -> tuple[Reas
             unrouted = unrouted_hand_overs(new_routes)
             return tuple(replace(each, remedy=remedy) if each in unrouted else each for each in reasons)
     return breaches(
-        Reach(before.network.without(Outage(away)), old.chain, old.hosts),
-        Reach(draft.network.without(Outage(gone)), new.chain, new.hosts),
+        CopiesInView(before.network.without(Outage(away)), old.chain, old.hosts),
+        CopiesInView(draft.network.without(Outage(gone)), new.chain, new.hosts),
     )
 
 
