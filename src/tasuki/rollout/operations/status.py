@@ -141,8 +141,6 @@ def warnings_of_one_machine(situation: Situation, shown: Deployment) -> list[Rea
     return [Reason(SINGLE_FAILURE, message, subjects=(label,), remedy="Run the cluster on three machines.")]
 
 
-
-
 def lost_copies(situation: Situation, deployment: Deployment) -> int:
     """Count the serving copies that a failure has taken. A copy that is away by plan is not lost.
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Mapping, Set
 
 from tasuki.fabric import Reason
 from tasuki.place import Chain, Network, Outage, Placement, each_copy, redundancy
-from tasuki.place.redundancy import HostRows, CopiesInView
+from tasuki.place.redundancy import CopiesInView, HostRows
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.view.situation import Situation, in_words
