@@ -1,7 +1,6 @@
 """Buffered packets keep their place in the queue, and a sweep drops them only once they are stale."""
 
 from types import SimpleNamespace
-from typing import NamedTuple
 
 from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
@@ -11,14 +10,16 @@ from tasuki.forwarding.packets import ORIGIN_BYTES, record
 FIRST, SECOND = (PacketBatch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
 
 
-class Entry(NamedTuple):
+class Entry:
     """As much of a vertex as the buffer uses."""
 
-    index: int
     waited_s = 0.0
     is_passed = False
     duty = Duty.RUN
     generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
+
+    def __init__(self, index):
+        self.index, self.buffered = index, set()
 
 
 def test_moved_packets_stay_ahead_of_later_ones_and_expire_on_time():

@@ -8,6 +8,7 @@ from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purp
 from tasuki.forwarding.machine import barriers, leaving
 from tasuki.forwarding.machine.core import NodeMachine
 from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
+from tasuki.forwarding.machine.next_hops import NextHopGroup
 from tasuki.forwarding.machine.outages import Outages as OutagesOfANode
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import NodeRegisters, switchover
@@ -217,11 +218,11 @@ def wrap(patch, owner, name, around):
 
 
 def has_no_barrier(patch):
-    patch.setattr(barriers, "_has_sent_to", lambda *_: False)
+    patch.setattr(NextHopGroup, "has_sent_to", lambda *_: False)
 
 
 def keeps_a_backup_to_a_register(patch):
-    patch.setattr(barriers, "_is_back", lambda vertex, _: not vertex.generation.leaves)
+    patch.setattr(barriers, "_is_back", lambda group: not group.generation.leaves)
 
 
 def grants_early(patch):
@@ -233,7 +234,7 @@ def does_not_suspend(patch):
 
 
 def does_not_pass_leaves_on(patch):
-    patch.setattr(leaving, "_groups_without_a_way", lambda _: set())
+    patch.setattr(leaving, "_has_no_way", lambda _: False)
 
 
 def has_no_serials(patch):

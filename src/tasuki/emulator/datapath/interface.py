@@ -89,9 +89,9 @@ class SwitchDatapath(Protocol):
         """`wake_on` says which of `MOVED`, `SEGMENT_RAN`, `GATED` and `DROPPED` are to ring the doorbell."""
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
-        """Return the pending upcalls.
+        """Return the pending upcalls. Links leave frames unread so that the list stays short.
 
-        Handle them and call again until none are left, which unblocks their links.
+        Handle them all and call again, in this turn or soon after. That unblocks their links.
         """
 
     def poll(self) -> None:

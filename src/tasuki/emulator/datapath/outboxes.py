@@ -36,10 +36,12 @@ class NativeOutboxes:
     def put_packets(self, link: int, batch: PacketBatch, /) -> None:
         self._datapath.put_packets(link, *batch)
 
-    def put_message(self, link: int, deployment: str, generation: int, message: Message, /) -> None:
+    def put_message(
+        self, link: int, deployment: str, generation: int, message: Message, copies: int = 1, /
+    ) -> None:
         frame, _ = frames.encode([message])
         self._datapath.put_message(
-            link, _number(deployment), generation, frame, charged_bytes(message), lane_of(message)
+            link, _number(deployment), generation, frame * copies, charged_bytes(message), lane_of(message)
         )
 
     def packet_bytes(self, link: int, /) -> int:

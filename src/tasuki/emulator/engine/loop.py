@@ -1,5 +1,6 @@
 """The native twin of `tasuki.forwarding.loop.PacketLoop`."""
 
+import functools
 from array import array
 from collections.abc import Iterable, Mapping
 
@@ -158,7 +159,7 @@ class NativeLoop:
         return _native.sort_batch_by_marks(records, origins)
 
     def take_counts(self) -> list[tuple[int, int, int]]:
-        """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""
+        """A tag and event come more than once if a rule was replaced."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []
         return counts
 
@@ -168,8 +169,10 @@ def _words(numbers: Iterable[int]) -> bytes:
 
 
 def _exits(exits: Mapping[int, GroupExit | None]) -> bytes:
-    words: list[int] = []
-    for group, first in exits.items():
-        for exit_ in (first or _NO_ROUTE).with_backups():
-            words += (group, exit_.outlet, exit_.tag, exit_.most_bytes, 0, 0)
-    return _words(words)
+    return b"".join(map(_packed_exit, exits, exits.values()))
+
+
+@functools.lru_cache(maxsize=1 << 13)  # The entries of a last segment have the same exits to ports.
+def _packed_exit(group: int, first: GroupExit | None) -> bytes:
+    exits = (first or _NO_ROUTE).with_backups()
+    return b"".join(_words((group, each.outlet, each.tag, each.most_bytes, 0, 0)) for each in exits)

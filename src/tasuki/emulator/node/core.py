@@ -2,6 +2,10 @@
 
 The two take turns. In its turn, Python takes the datapath's lock, feeds the new events to the machine, does
 its own work, carries out the machine's output, and releases the lock so that packets move again.
+
+**A turn is short, whatever tenants and neighbours send.** The datapath hands over only so much at once, and
+leaves the rest in its sockets. After `LONGEST_TURN_S` the node asks for no more, and the machine puts off
+the entries that it has yet to examine. The next turn goes on, once packets and timers have had theirs.
 """
 
 import asyncio
@@ -11,6 +15,8 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar, cast
 
@@ -68,7 +74,7 @@ from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
 from tasuki.wire.process_probe import LONGEST_STAY_S
 
-# How often a lost neighbour is dialled again.
+LONGEST_TURN_S = 0.02
 # To find a register's changes takes time with its size. Exports between ticks may have this share of a core.
 _EXPORTING_SHARE = 0.1
 _LONGEST_WAIT_FOR_A_RECEIPT_S = 2.0
@@ -133,6 +139,7 @@ class Node:
             empty_sockets=self._empty_sockets,
             log=self._log or NO_LOG,
             lease_clock=time.monotonic,
+            is_out_of_time=self._is_out_of_time,
         )
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -143,7 +150,8 @@ class Node:
         self._lock_depth = self.turns = 0
         self.has_announced_traffic = self._has_announced_drops = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
-        self._resting_until = 0.0
+        self._turn_ends_at = self._resting_until = 0.0
+        self._has_more_upcalls = False
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_export: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
@@ -569,12 +577,16 @@ class Node:
         if not self._lock_depth:
             self._datapath.lock()
             self.turns += 1
+            self._turn_ends_at = time.monotonic() + LONGEST_TURN_S
         self._lock_depth += 1
 
     def _unlock(self) -> None:
         self._lock_depth -= 1
         if not self._lock_depth:
             self._datapath.unlock(self._awaited_activity())
+
+    def _is_out_of_time(self) -> bool:
+        return time.monotonic() > self._turn_ends_at
 
     def _awaited_activity(self) -> int:
         """Packets wake Python only if no timer is running that will look at them anyway."""
@@ -595,21 +607,30 @@ class Node:
             pass
 
     def _take_upcalls(self) -> None:
-        while upcalls := self._datapath.take_upcalls():
-            for kind, subject, body in upcalls:
-                if kind <= Upcall.SEGMENT_RAN:
-                    self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN, dropped=bool(subject))
-                elif kind == Upcall.UNSTEADY:
-                    self._machine.reclaim(subject)
-                elif kind == Upcall.OVERLOADED:
-                    self._report_overload(body, subject / 1000)
-                elif kind == Upcall.UNREACHABLE and self._hosts:
-                    self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
+        self._has_more_upcalls = False
+        while not self._has_more_upcalls and (upcalls := self._datapath.take_upcalls()):
+            for (kind, subject), alike in groupby(upcalls, itemgetter(0, 1)):
+                if kind == Upcall.MESSAGE:
+                    self._links.receive(subject, map(itemgetter(2), alike))
                 else:
-                    self._links.handle(kind, subject, body)
+                    for upcall in alike:
+                        self._handle(*upcall)
             # Held-up links go on next, so their packets must find the rules that the messages lead to.
             if not self._machine.settled:
                 self._carry_out()
+            self._has_more_upcalls = self._is_out_of_time()
+
+    def _handle(self, kind: int, subject: int, body: bytes) -> None:
+        if kind <= Upcall.SEGMENT_RAN:
+            self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN, dropped=bool(subject))
+        elif kind == Upcall.UNSTEADY:
+            self._machine.reclaim(subject)
+        elif kind == Upcall.OVERLOADED:
+            self._report_overload(body, subject / 1000)
+        elif kind == Upcall.UNREACHABLE and self._hosts:
+            self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
+        else:
+            self._links.handle(kind, subject, body)
 
     def _report_overload(self, intake: bytes, stood_s: float) -> None:
         if intake and self._hosts:
@@ -633,7 +654,7 @@ class Node:
             self._hosts.follow_deliveries()
         self._announce_traffic()
         self._overload.report_full_holds(self._directory, self._machine, time.monotonic())
-        if self._machine.needs_turn and not self._next_turn:
+        if (self._has_more_upcalls or self._machine.needs_turn) and not self._next_turn:
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:
             self._tick_later()
@@ -676,7 +697,7 @@ class Node:
             self._hosts.send(notice)
 
     def _go_on(self) -> None:
-        """Goes on with long work. While links are behind, deferred packets get half of the time at most."""
+        """Goes on with long work. While links are behind, that gets half of the time at most."""
         with self.exclusive():
             started_s = time.thread_time()
             if time.monotonic() < self._resting_until and self._datapath.is_behind():
@@ -686,7 +707,8 @@ class Node:
             self._machine.next_turn()
             self._carry_out()
             now, spent_s = time.monotonic(), time.thread_time() - started_s
-            self._resting_until = now + (spent_s if self._machine.deferred_bytes() else 0)
+            is_long = self._is_out_of_time() or self._machine.deferred_bytes()
+            self._resting_until = now + (spent_s if is_long else 0)
             self._overload.report_deferred(self._directory, self._machine, now)
 
     def _export(self) -> None:

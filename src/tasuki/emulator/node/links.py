@@ -7,9 +7,10 @@ Of two neighbours only the one with the lower name opens sessions, so two dials 
 import asyncio
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
 from functools import partial
+from itertools import groupby
 
 import structlog
 
@@ -135,8 +136,13 @@ class NodeLinks:
 
     # From the datapath
 
+    def receive(self, number: int, bodies: Iterable[bytes]) -> None:
+        """Takes the `MESSAGE` upcalls that a link has had in a row."""
+        if (link := self._by_number[number]).session:
+            self._receive(link, frames.decode_message, bodies)
+
     def handle(self, kind: int, number: int, body: bytes) -> None:
-        """Takes an upcall about a link."""
+        """Takes any other upcall about a link."""
         link = self._by_number[number]
         if kind == Upcall.SHED:
             self._machine.count_excess(link.neighbour, body)
@@ -144,12 +150,10 @@ class NodeLinks:
             link.show(body, sent=kind == Upcall.SENT)
         elif link.session is None:
             return  # An earlier upcall of the same list has ended it.
-        elif kind == Upcall.MESSAGE:
-            self._receive(link, frames.decode_message, body)
         elif kind == Upcall.STREAM:
-            self._receive(link, frames.decode_stream, body)
+            self._receive(link, frames.decode_stream, [body])
         elif kind == Upcall.LEASE:
-            self._receive(link, frames.decode_lease, body)
+            self._receive(link, frames.decode_lease, [body])
         elif kind == Upcall.ENDED:
             self._fail(link, "the neighbour ended the session, or garbled it")
         elif kind == Upcall.SILENT:
@@ -160,18 +164,30 @@ class NodeLinks:
             self._machine.suspect(link.neighbour, is_suspect=False)
 
     def _receive(
-        self, link: NodeLink, decode: Callable[[bytes], Message | frames.SessionMessage], body: bytes
+        self,
+        link: NodeLink,
+        decode: Callable[[bytes], Message | frames.SessionMessage],
+        bodies: Iterable[bytes],
     ) -> None:
+        messages: list[Message] = []
         try:
-            if isinstance(message := decode(body), Goodbye):
-                link.has_heard_goodbye = True
-                link.say_goodbye()
-            elif isinstance(message, frames.Challenge | frames.Proof):
-                self._challenges.hear(link, message)
-            else:
-                self._machine.receive(link.neighbour, message)
+            for body, repeats in groupby(bodies):
+                if isinstance(message := decode(body), frames.SessionMessage):
+                    self._machine.receive(link.neighbour, *messages)
+                    messages.clear()
+                    self._hear_of_session(link, message)
+                else:
+                    messages += [message] * len(list(repeats))
+            self._machine.receive(link.neighbour, *messages)
         except InputError as error:
             self._fail(link, error)
+
+    def _hear_of_session(self, link: NodeLink, message: frames.SessionMessage) -> None:
+        if isinstance(message, Goodbye):
+            link.has_heard_goodbye = True
+            link.say_goodbye()
+        else:
+            self._challenges.hear(link, message)
 
     def _fail(self, link: NodeLink, reason: object) -> None:
         _log.debug("session ended", neighbour=link.neighbour, reason=str(reason))

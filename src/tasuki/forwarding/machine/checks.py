@@ -1,6 +1,7 @@
 """Validates routes on a node before they are installed, so that bad routes change nothing."""
 
 from collections.abc import Container, Iterator
+from itertools import chain
 
 from tasuki.errors import InputError
 from tasuki.forwarding.entries import Deliver, Ingress, Resume, Run
@@ -28,10 +29,15 @@ def _faults(routes: NodeRoutes, node: str, neighbours: Container[str], used: Con
             resume.generation >= routes.generation or resume.entry < 0
         ):
             yield f"cannot resume entry {resume.entry} of generation {resume.generation}"
-        yield from (f"hears from {s}, which is no neighbour" for s in entry.sources if s not in neighbours)
-        yield from (f"cannot have group {group}" for group in entry.groups if not 0 <= group < GROUPS)
-        for hop in (hop for group in entry.groups.values() for hop in group):
-            if hop.node not in neighbours:
-                yield f"sends to {hop.node}, which is no neighbour"
-            if not 0 <= routes.first_tags.get(hop.node, TAGS) + hop.entry < TAGS:
-                yield f"has no tag for entry {hop.entry} of {hop.node}"
+    for source in dict.fromkeys(chain.from_iterable(entry.sources for entry in routes.entries)):
+        if source not in neighbours:
+            yield f"hears from {source}, which is no neighbour"
+    for group in dict.fromkeys(chain.from_iterable(entry.groups for entry in routes.entries)):
+        if not 0 <= group < GROUPS:
+            yield f"cannot have group {group}"
+    groups = dict.fromkeys(chain.from_iterable(entry.groups.values() for entry in routes.entries))
+    for hop in chain.from_iterable(groups):
+        if hop.node not in neighbours:
+            yield f"sends to {hop.node}, which is no neighbour"
+        if not 0 <= routes.first_tags.get(hop.node, TAGS) + hop.entry < TAGS:
+            yield f"has no tag for entry {hop.entry} of {hop.node}"

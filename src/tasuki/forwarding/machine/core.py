@@ -67,20 +67,22 @@ class NodeMachine(Reception):
         empty_sockets: Callable[[], bool] = lambda: True,
         log: WriteAheadLog = NO_LOG,
         lease_clock: Callable[[], float] | None = None,
+        is_out_of_time: Callable[[], bool] = lambda: False,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now. `empty_sockets` gives the loop
         all the datagrams that hosts have sent so far, and says whether it could. Whoever gives it `outboxes`
         sends what is in them, and calls `note_sent` instead of `take`. With a `lease_clock`, a rack's packets
-        wait for leases. It must be the loop's clock, and go on while the process is paused.
+        wait for leases. It must be the loop's clock, and go on while the process is paused. Once the
+        caller's turn `is_out_of_time`, work that can wait is left for `next_turn`.
         """
         loop = new_loop(fabric.metadata_budget_bytes)
         traffic = NodeTraffic(name, loop, outboxes or PlainOutboxes(loop), spare_bytes)
         copies = RegisterCopies(new_cells, new_buckets or new_cells, traffic.marks, log)
         registers = NodeRegisters(traffic, copies, fast_path)
         parts = traffic, copies, registers, segments, digests, empty_sockets, lease_clock
-        super().__init__(name, *parts, has_a_fast_path=fast_path is not None)
+        super().__init__(name, *parts, has_a_fast_path=fast_path is not None, is_out_of_time=is_out_of_time)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
 
@@ -288,7 +290,7 @@ class NodeMachine(Reception):
 
     @property
     def needs_turn(self) -> bool:
-        return bool(self._closing.releasing)
+        return bool(self._closing.releasing or self._closing.put_off)
 
     @property
     def needs_tick(self) -> bool:

@@ -16,6 +16,7 @@ already, so their registers have gone on without them, and its whole backlog wou
 from tasuki.forwarding.entries import TO_STANDBY, Ingress, NextHop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.next_hops import NextHopGroup, users_of
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import DeadEnd
@@ -39,16 +40,20 @@ class DeadEnds:
         if neighbour in generation.away:
             return  # It had been vacated, so no packet awaits it.
         self._closing.account()
-        for vertex in generation.vertices:
-            if vertex.is_open and any(hop.node == neighbour for hop in _hops_without_a_way(vertex)):
+        leading_there = (
+            group for hop in generation.hops_on(neighbour) for group in generation.groups.with_hop(hop)
+        )
+        for vertex in users_of(filter(_can_only_buffer, leading_there)):
+            if vertex.is_open and not vertex.entry.watched:
                 self._tell_sources(vertex)
 
     def hear(self, neighbour: str, generation: NodeGeneration, word: DeadEnd) -> None:
         self._closing.account()
-        for vertex in generation.vertices:
-            if not (vertex.is_open and neighbour in vertex.sent_to) or vertex.is_a_dead_end:
-                continue
-            if NextHop(neighbour, word.entry) not in _hops_in_use(vertex):
+        hop = NextHop(neighbour, word.entry)
+        for vertex in users_of(
+            group for group in generation.groups.with_hop(hop) if _hop_in_use(group) == hop
+        ):
+            if vertex.is_a_dead_end or not (neighbour in vertex.sent_to and vertex.is_open):
                 continue
             if isinstance(vertex.entry.action, Ingress):
                 self._await_new_routes(vertex)
@@ -75,7 +80,8 @@ class DeadEnds:
         self._hold(entrance, is_held_back=True)
 
     def _hold(self, entrance: Vertex, *, is_held_back: bool) -> None:
-        entrance.is_held_back = is_held_back
+        for group in entrance.own_groups:
+            group.is_held_back = is_held_back
         self._traffic.open(entrance)
         self._closing.examine([entrance])
         self._closing.changed = True
@@ -88,19 +94,10 @@ class DeadEnds:
             self._traffic.send(source, DeadEnd(vertex.generation.number, vertex.index))
 
 
-def _hops_without_a_way(vertex: Vertex) -> list[NextHop]:
-    """Lists the hops of the groups that can only buffer packets."""
-    hops: list[NextHop] = []
-    for group, of_group in vertex.entry.groups.items():
-        if group != TO_STANDBY and not (vertex.entry.watched or vertex.next_hop(group)):
-            hops += of_group
-    return hops
+def _can_only_buffer(group: NextHopGroup) -> bool:
+    return group.number != TO_STANDBY and not group.next_hop()
 
 
-def _hops_in_use(vertex: Vertex) -> list[NextHop]:
-    """Lists each group's hop, or its first live one if that refuses."""
-    firsts = (
-        vertex.next_hop(group) or next(filter(vertex.is_live, hops), None)
-        for group, hops in vertex.entry.groups.items()
-    )
-    return [hop for hop in firsts if hop]
+def _hop_in_use(group: NextHopGroup) -> NextHop | None:
+    """Returns a group's hop, or its first live one if that refuses."""
+    return group.next_hop() or next(filter(group.generation.is_live, group.hops), None)

@@ -37,6 +37,7 @@ class Deliveries:
         self._traffic, self._account = traffic, account
         self._arrivals: dict[Vertex, int] = {}  # For each that waits, those of the resumed entries ahead.
         self._ticks_left: dict[Vertex, int] = {}  # For each open `Deliver`.
+        self._by_port: dict[tuple[str, int], list[Vertex]] = {}  # The same entries, by deployment and port.
         self._is_leaving = False
         self._committed: dict[str, tuple[int, ...]] = {}
         # By deployment, and then by rack and generation.
@@ -46,12 +47,18 @@ class Deliveries:
         for vertex in generation.vertices:
             if isinstance(vertex.entry.action, Deliver):
                 self._ticks_left[vertex] = PATIENCE_TICKS
+                self._by_port.setdefault(_port_of(vertex), []).append(vertex)
                 for rack, number in _earlier_ports(vertex):
                     self.hear(LastDelivery(generation.routes.deployment, rack, number, Ending.AWAITED))
 
     def retire(self, vertex: Vertex) -> None:
-        self.has_news |= self._ticks_left.pop(vertex, None) is not None
+        if self._ticks_left.pop(vertex, None) is None:
+            return
+        self.has_news = True
         self._arrivals.pop(vertex, None)
+        self._by_port[port := _port_of(vertex)].remove(vertex)
+        if not self._by_port[port]:
+            del self._by_port[port]
 
     def must_wait(self, delivery: Vertex) -> bool:
         ending = Ending.OVER if self._is_leaving else self._ending_before(delivery)
@@ -174,13 +181,17 @@ class Deliveries:
         has_room = delivery.generation.routes.deployment not in self._traffic.holds.nearly_full()
         here = (
             _ending_of(other, delivery.generation.number)
-            for other in self._ticks_left
-            if _delivers_before(other, delivery) and (has_room or not other.entry.turn)
+            for other in self._before(delivery)
+            if has_room or not other.entry.turn
         )
         return min((*elsewhere, *here), default=Ending.OVER)
 
     def _resumed_before(self, delivery: Vertex) -> list[Vertex]:
-        return [each for each in self._ticks_left if each.entry.turn and _delivers_before(each, delivery)]
+        return [each for each in self._before(delivery) if each.entry.turn]
+
+    def _before(self, delivery: Vertex) -> list[Vertex]:
+        """Lists the open entries that deliver older packets to the same port."""
+        return [each for each in self._by_port[_port_of(delivery)] if _turn(each) < _turn(delivery)]
 
     def _timed(self) -> Iterator[Vertex]:
         """A rack that is cut off gets no packets, and keeps its patience for resumed ones meanwhile."""
@@ -214,7 +225,5 @@ def _turn(delivery: Vertex) -> tuple[int, bool, Turn]:
     return delivery.generation.number, not delivery.entry.turn, delivery.entry.turn
 
 
-def _delivers_before(first: Vertex, second: Vertex) -> bool:
-    """Whether two entries deliver to the same port, and the first has the older packets."""
-    is_same_deployment = first.generation.routes.deployment == second.generation.routes.deployment
-    return is_same_deployment and _action(first).port == _action(second).port and _turn(first) < _turn(second)
+def _port_of(delivery: Vertex) -> tuple[str, int]:
+    return delivery.generation.routes.deployment, _action(delivery).port

@@ -9,6 +9,7 @@ from tasuki.forwarding.entries import (
     Ingress,
     NextHop,
 )
+from tasuki.forwarding.machine.next_hops import GroupTable
 from tasuki.forwarding.machine.vertex import Digests, Vertex
 from tasuki.forwarding.messages import Refuse, StreamMessage
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
@@ -48,16 +49,24 @@ class NodeGeneration:
     `leaves` has each hop that is leaving, with the serial of its `Leave`, or 0 if its link is suspended. This
     node sends nothing to the `vacated_hops`. The dead neighbours in `away` were suspended, and have not
     failed. `outages.py` explains the `order`, and the stages that follow it.
+
+    `senders` has, by neighbour, the entries that have sent it packets. `told_of_passing` has the hops that
+    have been sent `Passed` since the last packet left. Only this class changes what the `groups` read.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
         self.routes = routes
         self.number = routes.generation
+        self.ports = {port.port: port for port in routes.ports}
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
         self.runners: dict[int, SegmentRunner] = {}
         self.digests: dict[int, Sequence[Digests]] = {}
         self.allowances = {segment: CopyAllowance(*rates) for segment, rates in routes.allowances.items()}
-        self.open_vertices = len(self.vertices)
+        self.open_vertices = set(self.vertices)
+        self.groups = GroupTable(self)
+        self.groups.give_groups_to(self.vertices)
+        self.senders: dict[str, set[Vertex]] = {}
+        self.told_of_passing: set[NextHop] = set()
         self.dead: set[str] = set()
         self.recovering: dict[str, Recovery] = {}
         self.restored: dict[str, int] = {}
@@ -68,8 +77,11 @@ class NodeGeneration:
         self.away: set[str] = set()
         self.order = 0
         self.is_sealed = self.is_empty = self.is_unloaded = self.is_mending = False
-        self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
-        self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
+        self.inbound: Counter[str] = Counter()
+        self.outbound: Counter[str] = Counter()
+        for vertex in self.vertices:
+            self.inbound.update(vertex.edges_in)
+            self.outbound.update(vertex.edges_out)
         self.neighbours = sorted({*self.inbound, *self.outbound})
         self.unbound = set(self.neighbours)
         self.loading: dict[str, list[StreamMessage]] = {n: [] for n in self.neighbours if n in routes.loading}
@@ -142,6 +154,9 @@ class NodeGeneration:
         """The neighbours that may send this generation's packets, and so must hear of commits."""
         return [n for n in self.neighbours if n not in self.dead or self.has_promised(n)]
 
+    def listening_sources(self, vertex: Vertex) -> list[str]:
+        return sorted(n for n in vertex.edges_in if n not in self.dead or self.has_promised(n))
+
     def has_promised(self, neighbour: str) -> bool:
         return self.recovering.get(neighbour) is Recovery.PROMISED
 
@@ -151,9 +166,29 @@ class NodeGeneration:
     def tag_of(self, hop: NextHop) -> int:
         return self.routes.first_tags[hop.node] + hop.entry
 
+    def is_live(self, hop: NextHop) -> bool:
+        """Whether packets may be sent to a hop now."""
+        return hop.node not in self.dead
+
     def hops_on(self, neighbour: str) -> list[NextHop]:
-        hops = (hop for vertex in self.vertices for hop in vertex.hops() if hop.node == neighbour)
-        return list(dict.fromkeys(hops))
+        return [hop for hop in self.groups.by_hop if hop.node == neighbour]
+
+    def note_departure(self, vertex: Vertex, neighbour: str) -> None:
+        self.told_of_passing.clear()
+        if neighbour not in vertex.sent_to:
+            vertex.sent_to |= {neighbour}
+            self.senders.setdefault(neighbour, set()).add(vertex)
+
+    def note_refusal(self, hop: NextHop, refusal: Refuse | None) -> None:
+        if refusal:
+            self.refused[hop] = refusal
+        else:
+            self.refused.pop(hop, None)
+        self.groups.note_change(self.groups.with_hop(hop))
+
+    def forget_refusals(self, neighbour: str) -> None:
+        for hop in [hop for hop in self.refused if hop.node == neighbour]:
+            self.note_refusal(hop, None)
 
     def note_leave(self, hop: NextHop, serial: int) -> None:
         self.vacated_hops.discard(hop)
@@ -161,12 +196,16 @@ class NodeGeneration:
             self._displace(hop, serial)
         else:
             self.leaves.pop(hop, None)
+        self.groups.note_change(self.groups.with_hop(hop))
+
+    def note_vacated(self, hop: NextHop) -> None:
+        self.vacated_hops.add(hop)
+        self.groups.note_change(self.groups.with_hop(hop))
 
     def _displace(self, hop: NextHop, serial: int) -> None:
         self.leaves[hop] = serial
-        for vertex in self.vertices:
-            if groups := [group for group, hops in vertex.entry.groups.items() if hop in hops]:
-                vertex.displaced = vertex.displaced.union(groups)
+        for group in self.groups.with_hop(hop):
+            group.is_displaced = True
 
     def await_answers_from(self, neighbour: str) -> None:
         """What a source has said on an earlier session binds it no more."""
@@ -182,12 +221,12 @@ class NodeGeneration:
         self.recovering[neighbour] = recovery
         if recovery is Recovery.SUSPENDING:
             self.unconfirmed.add(neighbour)
-        self.refused = {hop: word for hop, word in self.refused.items() if hop.node != neighbour}
+        self.forget_refusals(neighbour)
         for hop in self.hops_on(neighbour):
             self._displace(hop, 0)
-            self.vacated_hops.add(hop)
+            self.note_vacated(hop)
         for vertex in self.vertices:
-            if neighbour in vertex.entry.sources:
+            if neighbour in vertex.edges_in:
                 vertex.vacated_by |= {neighbour}
 
     def start_down(self, neighbour: str) -> None:
@@ -205,11 +244,11 @@ class NodeGeneration:
         """Closes every edge to and from a neighbour."""
         self._cut(neighbour)
         for vertex in self.vertices:
-            vertex.sources = [source for source in vertex.sources if source != neighbour]
+            vertex.sources.pop(neighbour, None)
         self.recovering.pop(neighbour, None)
 
-    def restore(self, neighbour: str, lost_packets: int) -> list[NextHop]:
-        """Brings a neighbour's edges up again. Gives the far end of each that this node has closed."""
+    def restore(self, neighbour: str, lost_packets: int) -> Counter[NextHop]:
+        """Brings a neighbour's edges up again. Counts, by their far end, those that this node has closed."""
         del self.recovering[neighbour]
         self.dead.remove(neighbour)
         if lost_packets or neighbour not in self.away:
@@ -218,31 +257,34 @@ class NodeGeneration:
         self.unjoined.discard(neighbour)
         if neighbour in self.routes.invitations:
             self.admitted.setdefault(neighbour, 0)
-        closed = []
+        self.groups.note_change(self.groups.all)
+        closed: Counter[NextHop] = Counter()
         for vertex in self.vertices:
-            if not vertex.closed:
-                edges_in = vertex.entry.sources.count(neighbour)
-                vertex.sources = [s for s in vertex.sources if s != neighbour] + [neighbour] * edges_in
+            if vertex.closed:
+                closed.update(vertex.hops() if neighbour in vertex.edges_out else ())
+                continue
+            if edges_in := vertex.edges_in[neighbour]:
+                vertex.sources[neighbour] = edges_in
                 self.inbound[neighbour] += edges_in
-            for hop in (hop for hop in vertex.hops() if hop.node == neighbour):
-                if vertex.closed:
-                    closed.append(hop)
-                else:
-                    self.outbound[neighbour] += 1
-                    self.unconfirmed.add(neighbour)
-        return closed
+            if edges_out := vertex.edges_out[neighbour]:
+                self.outbound[neighbour] += edges_out
+                self.unconfirmed.add(neighbour)
+        return Counter({hop: edges for hop, edges in closed.items() if hop.node == neighbour})
 
     def _cut(self, neighbour: str) -> None:
         if self.has_open_edge(neighbour) and neighbour not in self.away:
             self.cut.add(neighbour)
         self.dead.add(neighbour)
+        self.groups.note_change(self.groups.all)
         self.loading.pop(neighbour, None)
         self.unconfirmed.discard(neighbour)
         self.inbound[neighbour] = self.outbound[neighbour] = 0
 
     def awaited(self) -> Iterable[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
-        is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
+        is_wholly_open = (
+            self.awake and not self.superseded and 0 < len(self.open_vertices) == len(self.vertices)
+        )
         is_unsettled = self.unbound or self.recovering or self.refused or self.order
         if is_wholly_open and not (is_unsettled or self._has_turns):
             # This is the case for all but a few of the hundreds of generations on a spine.
@@ -262,6 +304,6 @@ class NodeGeneration:
             if vertex.entry.watched and (self.superseded or not vertex.closed):
                 yield from (each for each in vertex.neighbours() if each not in self.recovering)
             elif vertex.entry.turn:  # A port may be waiting for it to close.
-                yield from set(vertex.sources) - self.dead
+                yield from vertex.sources.keys() - self.dead
             elif self.order and vertex.is_leaving:
-                yield from set(vertex.sources) - self.dead - vertex.vacated_by
+                yield from vertex.sources.keys() - self.dead - vertex.vacated_by

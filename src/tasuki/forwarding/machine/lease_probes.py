@@ -75,12 +75,13 @@ def pass_on(probe: LeaseProbe, vertex: Vertex, groups: Sequence[int], traffic: N
 
 def _hop_of(vertex: Vertex, group: int) -> NextHop | None:
     """A group that awaits a barrier, as when a switch leaves for an outage, is probed by the hop to come."""
-    return next(iter(vertex.ways(group)), None) if group in vertex.moving else vertex.next_hop(group)
+    is_moving = vertex.groups[group].is_moving
+    return next(iter(vertex.ways(group)), None) if is_moving else vertex.next_hop(group)
 
 
 def _groups_to_segments(vertex: Vertex) -> list[int]:
     """Lists the groups by which its packets may come to another segment, unless they are dropped."""
-    groups = vertex.groups_on_duty()
+    groups = vertex.own_groups_on_duty()
     if vertex.is_last_segment and vertex.duty is not Duty.PASS:
         return [PASS_PORT] if PASS_PORT in groups else []
     return groups

@@ -15,11 +15,12 @@ that is only cut off has not answered, and a `Leave` outlasts a cut.
 `tests/model/rideout` checks these rules, and refutes simpler ones.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, NextHop
 from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.next_hops import NextHopGroup, in_order, users_of
 from tasuki.forwarding.machine.registers import NodeRegisters
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.machine.vertex import Duty, Vertex
@@ -37,6 +38,7 @@ class Leaves:
         examine: Callable[[Iterable[Vertex]], None],
     ) -> None:
         self.emptying: dict[Vertex, None] = {}
+        self._reviewed: dict[NodeGeneration, list[Vertex]] = {}
         self._traffic, self._registers, self._barriers, self._examine = traffic, registers, barriers, examine
 
     def review(self, vertex: Vertex) -> None:
@@ -47,7 +49,7 @@ class Leaves:
             before = vertex.has_to_leave, vertex.is_leaving, vertex.is_vacated
             self._review_leave(vertex)
             self._review_vacancy(vertex)
-            self._vacate_hops(vertex)
+            self._reviewed.setdefault(generation, []).append(vertex)
             if vertex.registers and before != (vertex.has_to_leave, vertex.is_leaving, vertex.is_vacated):
                 self._registers.review(generation)
         if vertex.keeps_its_turn and not vertex.held:
@@ -57,8 +59,20 @@ class Leaves:
     def retire(self, vertex: Vertex) -> None:
         """An entry that closes may have been the last here to use a hop."""
         self.emptying.pop(vertex, None)
-        if vertex.generation.leaves:
-            self._examine(vertex.generation.vertices)
+        if vertex.generation.leaves or vertex.generation.order:
+            self._reviewed.setdefault(vertex.generation, []).append(vertex)
+
+    def forget(self, generation: NodeGeneration) -> None:
+        self._reviewed.pop(generation, None)
+
+    def settle(self) -> None:
+        """Takes the next steps for the groups of the entries that have been reviewed, once for each group."""
+        reviewed, self._reviewed = self._reviewed, {}
+        for generation, vertices in reviewed.items():
+            groups = in_order(set[NextHopGroup]().union(*(vertex.groups.values() for vertex in vertices)))
+            groups = [group for group in groups if group.is_open]
+            self._review_vacancies(generation, groups)
+            self._vacate_hops(generation, groups)
 
     def hear_vacated(self, neighbour: str, vertex: Vertex, word: Vacated) -> None:
         if vertex.is_leaving and word.serial == vertex.leave_serial:
@@ -75,15 +89,15 @@ class Leaves:
 
     def _review_leave(self, vertex: Vertex) -> None:
         generation = vertex.generation
-        stranded = _groups_without_a_way(vertex)
-        vertex.has_to_leave = vertex.may_leave and bool(generation.order or stranded - {TO_STANDBY})
-        cannot_pass_on = vertex.duty is Duty.PASS and TO_STANDBY in stranded
+        vertex.has_to_leave = vertex.may_leave and bool(generation.order or vertex.has_a_group(_is_stranded))
+        to_standby = vertex.groups.get(TO_STANDBY)
+        cannot_pass_on = vertex.duty is Duty.PASS and to_standby is not None and _has_no_way(to_standby)
         is_leaving = vertex.has_to_leave or (vertex.may_leave and (vertex.is_aside or cannot_pass_on))
         if is_leaving == vertex.is_leaving:
             return
         vertex.is_leaving, vertex.was_vacated = is_leaving, False
         vertex.leave_serial += is_leaving
-        for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
+        for source in generation.listening_sources(vertex):
             vertex.vacated_by -= {source}
             self._traffic.send(source, Leave(generation.number, vertex.index, vertex.standing_leave))
 
@@ -96,46 +110,54 @@ class Leaves:
             self.emptying.pop(vertex, None)
         if is_vacated != vertex.is_vacated:
             vertex.is_vacated = is_vacated
-            self._traffic.open(vertex)
             self._examine([vertex])
-        if is_vacated:
-            vertex.was_vacated = True
-            vertex.hops_in_use.clear()  # The barriers of its sources have seen its last packets arrive.
+        vertex.was_vacated |= is_vacated
 
     def _has_work(self, vertex: Vertex) -> bool:
         if vertex.gate:
             self._registers.reclaim(vertex.generation)
-        if vertex.held or vertex.gated_packets or self._traffic.buffer.places_of(vertex):
+        if vertex.held or vertex.gated_packets or vertex.buffered:
             return True
         return self._traffic.links.has_packets_of(vertex) or self._barriers.are_at(vertex)
 
-    def _vacate_hops(self, vertex: Vertex) -> None:
-        generation = vertex.generation
-        asking = [hop for hop in vertex.live_hops() if hop in generation.leaves]
-        if unanswered := [hop for hop in asking if hop not in generation.vacated_hops]:
-            in_use = {hop for each in generation.vertices if each.is_open for hop in self._in_use(each)}
-            for hop in unanswered:
-                if hop not in in_use:
-                    self._vacate(generation, hop)
+    def _review_vacancies(self, generation: NodeGeneration, groups: list[NextHopGroup]) -> None:
+        occupied = {vertex for vertex in generation.open_vertices if not vertex.is_vacated}
+        changed = [group for group in groups if group.is_vacated != occupied.isdisjoint(group.users)]
+        for group in changed:
+            group.is_vacated = not group.is_vacated
+        generation.groups.note_change(changed)
+        for vertex in users_of(changed):
+            if vertex.is_open:
+                self._traffic.open(vertex)
+                self._examine([vertex])
+        for group in groups:
+            if group.is_vacated:
+                group.use(None)  # The barriers of its entries' sources have seen its last packets arrive.
 
-    def _in_use(self, vertex: Vertex) -> Iterator[NextHop]:
-        """Yields the hops that have an entry's earlier packets or its barriers, or would get its next."""
-        yield from self._barriers.hops_awaited_by(vertex)
-        for group in vertex.entry.groups:
-            if group != TO_STANDBY or vertex.duty is Duty.PASS:
-                yield from vertex.ways(group)[:1]
-                yield from filter(None, [vertex.hops_in_use.get(group)])
+    def _vacate_hops(self, generation: NodeGeneration, groups: list[NextHopGroup]) -> None:
+        asking = (hop for group in groups for hop in group.hops if hop in generation.leaves)
+        unanswered = [hop for hop in asking if hop not in generation.vacated_hops and generation.is_live(hop)]
+        awaited = set(self._barriers.hops_awaited_in(generation)) if unanswered else set()
+        for hop in dict.fromkeys(unanswered):
+            if hop not in awaited and not any(_uses(group, hop) for group in generation.groups.with_hop(hop)):
+                self._vacate(generation, hop)
 
     def _vacate(self, generation: NodeGeneration, hop: NextHop) -> None:
-        generation.vacated_hops.add(hop)
+        generation.note_vacated(hop)
         self._traffic.send(hop.node, Vacated(generation.number, hop.entry, generation.leaves[hop]))
 
 
-def _groups_without_a_way(vertex: Vertex) -> set[int]:
-    """Returns the groups that have a leaving or suspended hop, and no other live one."""
-    groups = set()
-    for group, hops in vertex.entry.groups.items():
-        staying = [hop for hop in hops if hop not in vertex.generation.leaves]
-        if len(staying) < len(hops) and not any(map(vertex.is_live, staying)):
-            groups.add(group)
-    return groups
+def _uses(group: NextHopGroup, hop: NextHop) -> bool:
+    """Whether a hop has a group's earlier packets, or would get its next."""
+    is_on_duty = group.number != TO_STANDBY or group.users[0].duty is Duty.PASS
+    return is_on_duty and group.is_open and hop in (group.hop_in_use, *group.ways()[:1])
+
+
+def _has_no_way(group: NextHopGroup) -> bool:
+    """Whether a group has a leaving or suspended hop, and no other live one."""
+    staying = [hop for hop in group.hops if hop not in group.generation.leaves]
+    return len(staying) < len(group.hops) and not any(map(group.generation.is_live, staying))
+
+
+def _is_stranded(group: NextHopGroup) -> bool:
+    return group.number != TO_STANDBY and _has_no_way(group)

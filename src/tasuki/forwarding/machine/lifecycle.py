@@ -44,8 +44,9 @@ class Lifecycle(Sessions):
         lease_clock: Callable[[], float] | None,
         *,
         has_a_fast_path: bool,
+        is_out_of_time: Callable[[], bool],
     ) -> None:
-        super().__init__(name, traffic, copies, registers)
+        super().__init__(name, traffic, copies, registers, is_out_of_time)
         self.reports_passing_packets = False
         """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
         self._segments, self._digests, self._empty_sockets = segments, digests, empty_sockets
@@ -132,6 +133,7 @@ class Lifecycle(Sessions):
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._traffic.forget(vertex)
+        self._closing.forget(generation)
         self._traffic.links.outboxes.remove_sender(number)
         self._traffic.loop.kept.release(vertex.tag for vertex in generation.vertices)
         for neighbour in generation.listeners():
@@ -145,10 +147,12 @@ class Lifecycle(Sessions):
             self._once_admitted.append((number, dict(generation.admitted)))
         generation.runners.clear()
         generation.digests.clear()
-        # Vertices and gates point back at their owners, and would keep the banks until a collection.
+        # Vertices, groups and gates point back at their owners, and would keep the banks until a collection.
         for vertex in generation.vertices:
             vertex.gate = None
         generation.vertices.clear()
+        generation.groups.clear()
+        generation.senders.clear()
         self._note_change()
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:

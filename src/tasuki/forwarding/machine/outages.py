@@ -53,7 +53,7 @@ class Outages:
         self._ordered = dict.fromkeys(orders)
 
     def move_on(self) -> None:
-        """Seals what is vacated, and notes what is empty. Every entry must have been examined."""
+        """Seals what is vacated, and notes what is empty. Each entry must have been examined or put off."""
         for generation in filter(None, map(self._generations.get, self._ordered)):
             if generation.order and not generation.is_sealed and self._is_vacated(generation):
                 generation.is_sealed = True
@@ -72,6 +72,7 @@ class Outages:
 
     def _is_vacated(self, generation: NodeGeneration) -> bool:
         is_idle = all(each.closed or each.is_vacated or each.entry.watched for each in generation.vertices)
+        is_idle = is_idle and generation.open_vertices.isdisjoint(self._closing.put_off)
         return (
             generation.awake and is_idle and not generation.buffered and self._registers.may_seal(generation)
         )

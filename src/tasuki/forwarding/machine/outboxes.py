@@ -36,7 +36,9 @@ class Outboxes(Protocol):
     def put_packets(self, link: int, batch: PacketBatch, /) -> None:
         """Queues each packet for the deployment of the entry that it has left."""
 
-    def put_message(self, link: int, deployment: str, generation: int, message: Message, /) -> None: ...
+    def put_message(
+        self, link: int, deployment: str, generation: int, message: Message, copies: int = 1, /
+    ) -> None: ...
 
     def has_packets_of(self, tag: int, /) -> bool: ...
 
@@ -79,8 +81,11 @@ class PlainOutboxes:
             sender = next((each for each in self._senders.values() if tag in each.tags), None)
             self._put(link, sender.deployment if sender else NO_DEPLOYMENT, piece, sender)
 
-    def put_message(self, link: int, deployment: str, generation: int, message: Message, /) -> None:
-        self._put(link, deployment, message, self._senders.get(generation))
+    def put_message(
+        self, link: int, deployment: str, generation: int, message: Message, copies: int = 1, /
+    ) -> None:
+        for _ in range(copies):
+            self._put(link, deployment, message, self._senders.get(generation))
 
     def has_packets_of(self, tag: int, /) -> bool:
         return any(outbox.holds_packets_of(tag) for outbox in self.waiting.values())

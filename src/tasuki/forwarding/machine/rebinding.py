@@ -28,6 +28,7 @@ from collections.abc import Mapping
 from tasuki.forwarding.entries import NextHop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import NodeGeneration, Recovery
+from tasuki.forwarding.machine.next_hops import NextHopGroup, users_of
 from tasuki.forwarding.machine.traffic import NodeTraffic
 from tasuki.forwarding.messages import (
     Close,
@@ -51,11 +52,13 @@ class Rebinding:
         self._commits = commits
         self.void_promises: defaultdict[str, set[int]] = defaultdict(set)
         """By neighbour, the removed generations whose promises on this session it has not answered."""
+        self._with_news: dict[NextHopGroup, None] = {}
+        self._with_refusals: dict[NodeGeneration, None] = {}
 
     def lose(self, generation: NodeGeneration, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
         # The neighbour repeats the refusals that stand, ahead of its next `Rebind`.
-        generation.refused = {hop: word for hop, word in generation.refused.items() if hop.node != neighbour}
+        generation.forget_refusals(neighbour)
         if generation.recovering.get(neighbour) is Recovery.AWAY:
             return
         if neighbour in generation.recovering:
@@ -63,7 +66,7 @@ class Rebinding:
             may_return = True
         elif neighbour in generation.live_neighbours() and neighbour not in generation.loading:
             may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
-            self._closing.barriers.lose_source(generation, neighbour)
+            self._closing.passing.lose_source(generation, neighbour)
             generation.await_answers_from(neighbour)
         else:
             return
@@ -144,20 +147,30 @@ class Rebinding:
             self.recall(generation)
 
     def hear_leave(self, generation: NodeGeneration, neighbour: str, leave: Leave) -> None:
-        self._traffic.sort_output()
-        generation.note_leave(NextHop(neighbour, leave.entry), leave.serial)
-        self._reroute(generation)
+        generation.note_leave(self._expect_news(generation, NextHop(neighbour, leave.entry)), leave.serial)
 
     def hear_refusal(self, generation: NodeGeneration, neighbour: str, refusal: Refuse) -> None:
         """Sends no packets to a hop while it refuses them. Its edge stays open, and closes as any other."""
-        self._traffic.sort_output()
-        hop = NextHop(neighbour, refusal.entry)
-        if refusal.stands:
-            generation.refused[hop] = refusal
-        else:
-            generation.refused.pop(hop, None)
-        self._refresh(generation)
-        self.lift_refusals(generation)
+        hop = self._expect_news(generation, NextHop(neighbour, refusal.entry))
+        generation.note_refusal(hop, refusal if refusal.stands else None)
+        self._with_refusals[generation] = None
+
+    def _expect_news(self, generation: NodeGeneration, hop: NextHop) -> NextHop:
+        if not self._with_news:
+            self._closing.account()  # Nothing is left in the loop that would be sent on before `act_on_news`.
+        self._with_news.update(dict.fromkeys(generation.groups.with_hop(hop)))
+        return hop
+
+    def act_on_news(self) -> None:
+        """Reroutes, once, the groups whose hops have sent `Leave` or `Refuse`. No packet may move before."""
+        if not (self._with_news or self._with_refusals):
+            return
+        groups, self._with_news = self._with_news, {}
+        with_refusals, self._with_refusals = self._with_refusals, {}
+        self._closing.barriers.reroute(groups, users_of(groups))
+        for generation in with_refusals:
+            self._note_change()
+            self.lift_refusals(generation)
 
     def lift_refusals(self, generation: NodeGeneration) -> None:
         """Lets a superseded generation's packets go on to an owner that only awaits a receipt.
@@ -169,7 +182,7 @@ class Rebinding:
         if generation.superseded and awaiting:
             self._traffic.sort_output()
             for hop in awaiting - self._closing.resumed_hops(generation):
-                del generation.refused[hop]
+                generation.note_refusal(hop, None)
             self._refresh(generation)
 
     def _promise(self, generation: NodeGeneration, neighbour: str) -> None:
@@ -178,7 +191,7 @@ class Rebinding:
             self._traffic.send(neighbour, commit)
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
-            if vertex.has_refused and neighbour in vertex.entry.sources:
+            if vertex.has_refused and neighbour in vertex.edges_in:
                 self._traffic.send(neighbour, vertex.refusal)
         leaves = {vertex.index: vertex.leave_serial for vertex in generation.vertices if vertex.is_leaving}
         self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour], leaves))
@@ -188,8 +201,9 @@ class Rebinding:
 
     def _restore(self, generation: NodeGeneration, neighbour: str, rebind: Rebind) -> None:
         self._stop_awaiting(generation, neighbour)
-        for hop in generation.restore(neighbour, generation.net_sent[neighbour] + rebind.net_sent):
-            self._traffic.send(neighbour, Close(generation.number, hop.entry))
+        closed = generation.restore(neighbour, generation.net_sent[neighbour] + rebind.net_sent)
+        for hop, edges in closed.items():
+            self._traffic.send(neighbour, Close(generation.number, hop.entry), edges)
         self._closing.leaves.repeat_answers(generation, neighbour, rebind.leaves)
         self._closing.repeat_flushes(generation, neighbour)
         self._closing.deliveries.repeat(generation.routes.deployment, neighbour)
@@ -203,15 +217,10 @@ class Rebinding:
 
     def _refresh(self, generation: NodeGeneration) -> None:
         """Takes in a change of a neighbour's edges, which the leader may need to know of."""
-        self._reroute(generation)
+        self._closing.barriers.lose_dead_hops(generation)
+        self._closing.barriers.reroute(generation.groups.all, generation.vertices)
+        self._note_change()
+
+    def _note_change(self) -> None:
         self._closing.deliveries.review()
         self._closing.changed = True
-
-    def _reroute(self, generation: NodeGeneration) -> None:
-        """Brings the packet loop's rules up to date, and has every entry examined."""
-        self._closing.account()  # A group's hop depends on where it has sent packets.
-        for vertex in generation.vertices:
-            if vertex.is_open:
-                self._closing.barriers.review_hops(vertex)
-                self._traffic.open(vertex)
-        self._closing.examine(generation.vertices)

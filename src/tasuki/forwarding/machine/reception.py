@@ -1,10 +1,14 @@
 """Hands each message from a neighbour to the part of the machine that it is for."""
 
+from collections.abc import Iterable
+from itertools import groupby
+
 from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.lifecycle import Lifecycle
 from tasuki.forwarding.messages import (
     BarrierReply,
     Bind,
+    Close,
     Commit,
     Confirm,
     DeadEnd,
@@ -27,11 +31,38 @@ from tasuki.forwarding.messages import (
     Unbind,
 )
 
+_MOVES_NO_PACKET = Leave | Refuse | BarrierReply | Confirm | InBand
+
 
 class Reception(Lifecycle):
     """The part of `NodeMachine` that takes messages."""
 
-    def receive(self, neighbour: str, message: Message) -> None:
+    def receive(self, neighbour: str, *messages: Message) -> None:
+        """Takes messages that came with no packet between them.
+
+        Each entry sends its own news, so that comes by the hundred. It is acted on once for all of them.
+        """
+        try:
+            self._receive_all(neighbour, messages)
+        finally:
+            self._rebinding.act_on_news()
+
+    def _receive_all(self, neighbour: str, messages: Iterable[Message]) -> None:
+        for message, repeats in groupby(messages):
+            if not isinstance(message, _MOVES_NO_PACKET):
+                self._rebinding.act_on_news()
+            if isinstance(message, Close):
+                self._receive_close(neighbour, message, len(list(repeats)))
+                continue
+            for each in repeats:
+                self._receive(neighbour, each)
+
+    def _receive_close(self, neighbour: str, close: Close, edges: int) -> None:
+        generation = self._generations.get(close.generation)
+        if generation and neighbour not in generation.dead:
+            self._closing.hear_close(neighbour, generation, close, edges)
+
+    def _receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
             self.commit(message.deployment, message.generations, message.invited)
@@ -104,7 +135,7 @@ class Reception(Lifecycle):
         elif isinstance(message, LeaseReply):
             self._closing.changed |= self._renewals.hear(generation, message)
         elif isinstance(message, BarrierReply):
-            self._closing.barriers.hear_reply(message)
+            self._closing.barriers.hear_reply(generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
 

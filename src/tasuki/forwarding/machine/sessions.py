@@ -1,6 +1,7 @@
 """What a node's machine does when a neighbour falls silent, or its session ends."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from tasuki.forwarding.machine.closing import Closing
@@ -34,13 +35,18 @@ class Sessions(Inspection):
     """The part of `NodeMachine` that the links drive."""
 
     def __init__(
-        self, name: str, traffic: NodeTraffic, copies: RegisterCopies, registers: NodeRegisters
+        self,
+        name: str,
+        traffic: NodeTraffic,
+        copies: RegisterCopies,
+        registers: NodeRegisters,
+        is_out_of_time: Callable[[], bool],
     ) -> None:
         super().__init__(name, traffic, copies, registers)
         self._committed: dict[str, Commit] = {}
         # By neighbour, the generations that it has bound before this node, with their messages since.
         self._offered: defaultdict[str, dict[int, list[StreamMessage]]] = defaultdict(dict)
-        self._closing = Closing(self._traffic, self._registers)
+        self._closing = Closing(self._traffic, self._registers, is_out_of_time)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []

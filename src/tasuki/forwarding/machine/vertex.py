@@ -1,10 +1,12 @@
-"""One route entry on a node: its state, and the hop that each of its groups takes."""
+"""One route entry on a node, and its state."""
 
 import enum
 import math
-from collections import deque
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
+from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Protocol, cast
 
 from tasuki.fabric import Port
@@ -24,6 +26,7 @@ from tasuki.forwarding.entries import (
     Run,
 )
 from tasuki.forwarding.leases import PortLeases
+from tasuki.forwarding.machine.next_hops import GroupTest, NextHopGroup
 from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.marks import Lanes
 from tasuki.forwarding.messages import Refuse
@@ -35,7 +38,7 @@ if TYPE_CHECKING:
     from tasuki.forwarding.machine.generation import NodeGeneration
 
 _NONE: frozenset[Any] = frozenset()
-_NO_FLUSHES: Mapping[NextHop, int] = {}
+_hops_of, _node_of = attrgetter("hops"), attrgetter("node")
 
 
 class Digests(Protocol):
@@ -105,31 +108,37 @@ class Vertex:
     behind older ones of its port. See `traffic/ports.py`. A `Run` also holds packets for lack of processor
     time. `deferred_from_s` is then what its generation's `run_s` was at its first turn since.
 
-    `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
-    the hop that each group has last chosen. The groups in `moving` await a barrier, and an entry `is_passed`
-    from when later packets may pass its own until it gets more. See `barriers.py`. An `Ingress` at a dead end
-    `is_held_back`. A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
+    `groups` has its next-hop groups by number: its `own_groups`, and the `port_groups` that it shares with
+    other entries. Packets are buffered at the numbers in `buffered`. `sources` counts its open edges from
+    each neighbour, and `edges_in` all that it has had.
+
+    `sent_to` and `received_from` have the neighbours with which it has exchanged packets. An entry
+    `is_passed` from when later packets may pass its own until it gets more. See `barriers.py`. A `Run` that
+    `is_handed_on` leaves its packets to a later generation. See `waits.py`.
 
     `flushes` has the last `Flush.missed` of each edge that leads here, and `flushed_for` the last that has
     come by all of them. `waited_s` is the age of the last packets of an entry that `is_relocating`.
 
-    `vacated_by` has the sources that have answered its `Leave`, or are suspended. The groups in `displaced`
-    have a leaving hop, or have yet to return to one. Their moves are planned. An entry that `was_vacated`
+    `vacated_by` has the sources that have answered its `Leave`, or are suspended. An entry that `was_vacated`
     since it began to leave gets no packet, although its sources may have to say so again. See `leaving.py`.
     """
 
     __slots__ = (
+        "_edges_out",
+        "_hops",
         "arrivals",
+        "buffered",
         "closed",
         "deferred_from_s",
-        "displaced",
         "duty",
+        "edges_in",
         "entry",
         "flushed_for",
         "flushes",
         "gate",
         "gated_packets",
         "generation",
+        "groups",
         "has_backlog",
         "has_heard_of_silence",
         "has_refused",
@@ -139,12 +148,10 @@ class Vertex:
         "held",
         "holder",
         "holding",
-        "hops_in_use",
         "index",
         "is_a_dead_end",
         "is_aside",
         "is_handed_on",
-        "is_held_back",
         "is_leaving",
         "is_passed",
         "is_unsorted",
@@ -153,7 +160,8 @@ class Vertex:
         "lanes",
         "leases",
         "leave_serial",
-        "moving",
+        "own_groups",
+        "port_groups",
         "received_from",
         "refuses_for_a_receipt",
         "registers",
@@ -175,7 +183,14 @@ class Vertex:
         action = entry.action
         self.registers = _registers_of(action, generation.routes)
         self.duty = Duty.RUN
-        self.sources = list(entry.sources)
+        self.edges_in = Counter(entry.sources)
+        self.sources = dict(self.edges_in)
+        self.groups: dict[int, NextHopGroup] = {}
+        self.own_groups: tuple[NextHopGroup, ...] = ()
+        self.port_groups: tuple[NextHopGroup, ...] = ()
+        self._hops: tuple[NextHop, ...] | None = None
+        self._edges_out: Counter[str] | None = None
+        self.buffered: set[int] = set()
         self.runner: SegmentRunner | None = None
         self.holder = NO_TAG
         self.gate: Gate | None = None
@@ -186,19 +201,16 @@ class Vertex:
         self.held: deque[PacketBatch] = deque()
         self.has_backlog = False
         self.leases: PortLeases | None = None
-        self.hops_in_use: dict[int, NextHop] = {}
-        self.moving: frozenset[int] = _NONE
-        self.displaced: frozenset[int] = _NONE
         self.is_leaving = self.is_vacated = self.was_vacated = False
         self.has_to_leave = self.is_aside = self.keeps_its_turn = False  # See `registers/switchover.py`.
         self.leave_serial = 0
         self.vacated_by: frozenset[str] = _NONE
         self.is_passed = entry.is_passed
         self.arrivals = 0
-        self.is_a_dead_end = self.is_held_back = self.is_handed_on = False
+        self.is_a_dead_end = self.is_handed_on = False
         self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
-        self.flushes: Mapping[NextHop, int] = _NO_FLUSHES
+        self.flushes: dict[NextHop, int] = {}
         self.flushed_for = 0
         self.waited_s = 0.0
         self.closed = False
@@ -212,8 +224,7 @@ class Vertex:
     @property
     def port(self) -> Port:
         """The port of an `Ingress` or a `Deliver`."""
-        number = cast(Ingress | Deliver, self.entry.action).port
-        return next(port for port in self.generation.routes.ports if port.port == number)
+        return self.generation.ports[cast(Ingress | Deliver, self.entry.action).port]
 
     @property
     def entrance_key(self) -> int | str:
@@ -269,27 +280,33 @@ class Vertex:
         """The groups whose packets have a register ahead."""
         return self.generation.routes.ordered_groups.get(self.index, ())
 
+    @property
+    def is_moving(self) -> bool:
+        """Whether any of its groups awaits a barrier."""
+        moving = self.generation.groups.moving
+        return bool(moving) and not moving.isdisjoint(self.groups.values())
+
+    def has_a_group(self, test: GroupTest) -> bool:
+        """Whether any of its groups passes a test. The test must be the same object at each call."""
+        return any(map(test, self.own_groups)) or self._has_a_port_group(test)
+
+    def _has_a_port_group(self, test: GroupTest) -> bool:
+        passed = self.generation.groups.to_ports_where(test) if self.port_groups else _NONE
+        return bool(passed) and not passed.isdisjoint(self.port_groups)
+
     def waits(self, group: int) -> bool:
         """Whether a group with no hops buffers its packets."""
-        return (self.index, group) in self.generation.routes.waits
+        return group in self.groups and self.groups[group].waits
 
     def drops(self, group: int) -> bool:
         """Whether the leader knew that a group would have no route, so that buffering would be useless."""
         if group == UNRUN:
             return False
-        if self.generation.routes.is_withheld and isinstance(self.entry.action, Ingress):
-            return True
-        if not (hops := self.entry.groups[group]):
-            return not self.waits(group)
-        gone = self.generation.routes.gone_endpoints
-        return self.lacks_an_invited_endpoint(group) and any(hop.node in gone for hop in hops)
+        is_withheld = self.generation.routes.is_withheld and isinstance(self.entry.action, Ingress)
+        return is_withheld or self.groups[group].drops()
 
     def lacks_an_invited_endpoint(self, group: int) -> bool:
-        """Whether a group has no live hop, and leads to a silent endpoint that has yet to join."""
-        generation, hops = self.generation, self.entry.groups.get(group, ())
-        is_invited = any(hop.node in generation.routes.invitations for hop in hops)
-        is_unjoined = any(hop.node in generation.unjoined for hop in hops)
-        return is_invited and is_unjoined and not any(map(self.is_live, hops))
+        return group in self.groups and self.groups[group].lacks_an_invited_endpoint()
 
     def _takes_packets(self, group: int) -> bool:
         """Whether a group sends packets on, drops them, or is where they are to await an endpoint."""
@@ -297,7 +314,7 @@ class Vertex:
 
     def has_a_hop(self, group: int) -> bool:
         """Whether a group sends packets on, or will as soon as its barrier has ended or its probe is back."""
-        return not self.is_denied(group) and (group in self.moving or bool(self.next_hop(group)))
+        return group in self.groups and not self.is_denied(group) and self.groups[group].has_a_hop()
 
     def is_denied(self, group: int) -> bool:
         return self.leases is not None and group in self.leases.denied
@@ -312,50 +329,10 @@ class Vertex:
         return self.leases is None or not self.has_input or self.leases.holds(group)
 
     def next_hop(self, group: int) -> NextHop | None:
-        """The first of its `ways`, unless that refuses. A backup's packets would overtake earlier ones there.
-
-        A soft refusal counts only if some other hop does not refuse, since waiting would otherwise save no
-        packet. It also does not count if the hop has a twin: its earlier packets have run every segment, and
-        no wait helps them.
-
-        With a register ahead, a backup is kept while it lives. A better hop that has returned may be faster,
-        and the packets on the backup would be lost as overtaken. See `waits.py` for a backup that refuses.
-        """
-        if self.is_held_back or group in self.moving:
-            return None
-        live, refused = self.ways(group), self.generation.refused
-        if (kept := self.kept_backup(group)) is not None:
-            return None if kept in refused else kept
-        if not live or live[0] not in refused:
-            return next(iter(live), None)
-        refusal, willing = refused[live[0]], [hop for hop in live if hop not in refused]
-        if not refusal.is_soft:
-            return None
-        if not willing:
-            return live[0]
-        return willing[0] if refusal.has_a_twin else None
+        return self.groups[group].next_hop() if group in self.groups else None
 
     def ways(self, group: int) -> list[NextHop]:
-        """A group's live hops that are not leaving, or as a last resort one that is, and is not vacated."""
-        generation = self.generation
-        live = list(filter(self.is_live, self.entry.groups.get(group, ())))
-        if not generation.leaves:
-            return live
-        staying = [hop for hop in live if hop not in generation.leaves]
-        if self.is_vacated or (staying and staying[0] not in generation.refused):
-            return staying
-        last_resorts = [hop for hop in live if hop not in staying and hop not in generation.vacated_hops]
-        if (used := self.hops_in_use.get(group)) in last_resorts:
-            return staying if staying and used in generation.refused else [used]
-        return staying or last_resorts[:1]
-
-    def kept_backup(self, group: int) -> NextHop | None:
-        """The backup that a failure has left an ordered group on, if it lives and so does a better hop."""
-        is_keeping = group in self.ordered_groups and group not in self.displaced
-        kept = self.hops_in_use.get(group) if is_keeping else None
-        if kept is None or kept.node not in self.sent_to or not self.is_live(kept):
-            return None
-        return kept if kept != next(filter(self.is_live, self.entry.groups[group])) else None
+        return self.groups[group].ways() if group in self.groups else []
 
     @property
     def refusal(self) -> Refuse:
@@ -365,38 +342,59 @@ class Vertex:
         kind = self.has_softened, has_a_twin, self.refuses_for_a_receipt
         return Refuse(generation.number, self.index, self.has_refused, *kind)
 
-    def hops(self) -> list[NextHop]:
+    def hops(self) -> tuple[NextHop, ...]:
         """Each distinct hop of every group, once."""
-        return list(dict.fromkeys(hop for group in self.entry.groups.values() for hop in group))
+        if self._hops is None:
+            self._hops = tuple(dict.fromkeys(chain.from_iterable(map(_hops_of, self.groups.values()))))
+        return self._hops
+
+    @property
+    def edges_out(self) -> Counter[str]:
+        """How many hops it has on each neighbour."""
+        if self._edges_out is None:
+            self._edges_out = Counter(map(_node_of, self.hops()))
+        return self._edges_out
 
     def neighbours(self) -> tuple[str, ...]:
-        return (*self.entry.sources, *(hop.node for hop in self.hops()))
+        return (*self.edges_in, *self.edges_out)
 
-    def live_hops(self) -> list[NextHop]:
-        return list(filter(self.is_live, self.hops()))
+    def live_hops(self) -> Sequence[NextHop]:
+        is_any_dead = not self.generation.dead.isdisjoint(self.edges_out)
+        return list(filter(self.generation.is_live, self.hops())) if is_any_dead else self.hops()
 
     def ways_to_switches(self, endpoints: Container[str]) -> list[NextHop]:
         """One live hop for each switch that it may send to."""
-        return list({hop.node: hop for hop in self.live_hops() if hop.node not in endpoints}.values())
+        by_node = dict(zip(map(_node_of, self.hops()), self.hops(), strict=True))
+        return [
+            hop for node, hop in by_node.items() if node not in endpoints and self.generation.is_live(hop)
+        ]
 
     @property
     def has_no_way_on(self) -> bool:
         """Whether it has lost its cells or the hops of all its groups, and could only buffer a packet."""
         if self.duty is Duty.BUFFER:
             return True
-        groups = self.groups_on_duty()
-        return bool(groups) and not any(map(self._takes_packets, groups))
+        own, has_ports = self.own_groups_on_duty(), self.duty is not Duty.PASS
+        if any(map(self._takes_packets, own)) or (has_ports and self._has_a_port_group(_leads_to_its_port)):
+            return False
+        return bool(own) or (has_ports and self._has_a_port_group(_has_hops))
 
-    def groups_on_duty(self) -> list[int]:
-        """The groups with hops that its next packets may take."""
-        is_passing, groups = self.duty is Duty.PASS, self.entry.groups
-        return [group for group, hops in groups.items() if hops and (group == TO_STANDBY) == is_passing]
+    def own_groups_on_duty(self) -> list[int]:
+        """Those of its `own_groups` that have hops, and that its next packets may take."""
+        is_passing = self.duty is Duty.PASS
+        return [
+            each.number for each in self.own_groups if each.hops and (each.number == TO_STANDBY) == is_passing
+        ]
 
     @property
     def buffers_all(self) -> bool:
-        """Whether none of its groups would send a packet on, or drop it."""
-        return not any(map(self._takes_packets, self.entry.groups))
+        """Whether none of an `Ingress`'s groups would send a packet on, or drop it."""
+        return not any(map(self._takes_packets, self.groups))
 
-    def is_live(self, hop: NextHop) -> bool:
-        """Whether this entry may send to a hop now."""
-        return hop.node not in self.generation.dead
+
+def _has_hops(group: NextHopGroup) -> bool:
+    return bool(group.hops)
+
+
+def _leads_to_its_port(group: NextHopGroup) -> bool:
+    return group.has_a_hop() or group.lacks_an_invited_endpoint()

@@ -17,10 +17,12 @@ ends a wait only once each live source has sent `Flush`, behind the packets that
 link costs no packet. The time-out decides only how many are lost: `marks.py` keeps late ones from registers.
 """
 
+from dataclasses import dataclass, field
 from typing import cast
 
 from tasuki.forwarding.entries import UNRUN, NextHop, Run
 from tasuki.forwarding.machine.generation import NodeGeneration
+from tasuki.forwarding.machine.next_hops import NextHopGroup
 from tasuki.forwarding.machine.traffic import NoRoute
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 
@@ -30,60 +32,64 @@ BACKUP_PATIENCE_TICKS = 20
 """Enough for a few attempts to rebind a link."""
 
 
+@dataclass(slots=True)
+class _SegmentRuns:
+    """The open entries that run one segment of one generation, if some are for resumed packets."""
+
+    resumed: dict[Vertex, None] = field(default_factory=dict)
+    later: list[Vertex] = field(default_factory=list)
+
+
 class Waits:
     def __init__(self) -> None:
-        self._resumed: dict[Vertex, None] = {}
-        self._ticks_left: dict[Vertex, int] = {}
+        self._runs: dict[tuple[NodeGeneration, int], _SegmentRuns] = {}
+        self._ticks_left: dict[Vertex, int] = {}  # For each resumed `Run`.
         self._held_pieces: dict[Vertex, int] = {}
         self._backup_ticks_left: dict[Vertex, int] = {}
 
     def wake(self, generation: NodeGeneration) -> None:
-        for vertex in generation.vertices:
-            action = vertex.entry.action
-            if isinstance(action, Run) and action.is_resumed:
-                self._resumed[vertex], self._ticks_left[vertex] = None, PATIENCE_TICKS
+        runs = [(each, run) for each in generation.vertices if isinstance(run := each.entry.action, Run)]
+        for vertex in (vertex for vertex, run in runs if run.is_resumed):
+            self._runs.setdefault(_segment_of(vertex), _SegmentRuns()).resumed[vertex] = None
+            self._ticks_left[vertex] = PATIENCE_TICKS
+        for vertex in (vertex for vertex, run in runs if not run.is_resumed):
+            if of_segment := self._runs.get(_segment_of(vertex)):
+                of_segment.later.append(vertex)
 
     def retire(self, vertex: Vertex) -> list[Vertex]:
         """Forgets an entry that has closed. Returns the entries that may have waited for it."""
         behind = self.behind(vertex)
-        for entries in (
-            self._resumed,
-            self._ticks_left,
-            self._held_pieces,
-            self._backup_ticks_left,
-        ):
-            entries.pop(vertex, None)
+        if self._ticks_left.pop(vertex, None) is not None:
+            del self._runs[segment := _segment_of(vertex)].resumed[vertex]
+            if not self._runs[segment].resumed:
+                del self._runs[segment]
+        self._held_pieces.pop(vertex, None)
+        self._backup_ticks_left.pop(vertex, None)
         return behind
 
     def behind(self, vertex: Vertex) -> list[Vertex]:
         """Lists the entries that may be waiting for this one."""
-        others = vertex.generation.vertices if vertex in self._resumed else ()
-        return [other for other in others if other.holding and _runs_before(vertex, other)]
+        later = self._runs[_segment_of(vertex)].later if vertex in self._ticks_left else ()
+        return [other for other in later if other.holding]
 
     def must_wait(self, vertex: Vertex) -> bool:
-        if vertex in self._resumed:
+        if vertex in self._ticks_left:
             return self._is_gathering(vertex)
-        return any(
-            _runs_before(other, vertex) and (other.held or self._is_gathering(other))
-            for other in self._resumed
-        )
+        runs = self._runs.get(_segment_of(vertex)) if isinstance(vertex.entry.action, Run) else None
+        return runs is not None and any(map(self._is_awaited, runs.resumed))
 
     @property
     def needs_tick(self) -> bool:
-        return bool(self._backup_ticks_left) or any(
-            left and self._delays_packets(vertex) for vertex, left in self._ticks_left.items()
-        )
+        return bool(self._backup_ticks_left or (self._ticks_left and self._delaying()))
 
     def tick(self) -> list[Vertex]:
         """Returns the entries whose wait may be over. A `Run`'s begins again whenever it gets packets."""
         ended = []
-        for vertex, left in self._ticks_left.items():
-            if not (left and self._delays_packets(vertex)):
-                continue
+        for vertex in self._delaying():
             if len(vertex.held) > self._held_pieces.get(vertex, 0):
-                self._held_pieces[vertex], left = len(vertex.held), PATIENCE_TICKS
-            self._ticks_left[vertex] = left - 1
-            if left == 1:
+                self._held_pieces[vertex], self._ticks_left[vertex] = len(vertex.held), PATIENCE_TICKS
+            self._ticks_left[vertex] -= 1
+            if not self._ticks_left[vertex]:
                 ended += [vertex, *self.behind(vertex)]
         return ended
 
@@ -100,10 +106,7 @@ class Waits:
         impatient = [vertex for vertex, left in self._backup_ticks_left.items() if not left]
         for vertex in impatient:
             del self._backup_ticks_left[vertex]
-        return {
-            vertex: [vertex.hops_in_use.pop(group) for group in _groups_on_refusing_backups(vertex)]
-            for vertex in impatient
-        }
+        return {vertex: _give_up_refusing_backups(vertex) for vertex in impatient}
 
     def _is_patient(self, vertex: Vertex) -> bool:
         return self._ticks_left.get(vertex) != 0
@@ -112,16 +115,26 @@ class Waits:
         is_sure_of_more = bool(resumed.entry.turn) and not resumed.flushed_for
         return resumed.has_input and (is_sure_of_more or self._is_patient(resumed))
 
-    def _delays_packets(self, vertex: Vertex) -> bool:
-        # A resumed `Run` keeps its patience while it lacks its cells, or an earlier step still waits.
-        earlier = (
-            other
-            for other in self._resumed
-            if other.generation is vertex.generation and _step(other) < _step(vertex)
-        )
-        if vertex.duty is not Duty.RUN or any(other.held or self._is_gathering(other) for other in earlier):
-            return False
-        return any(other.held for other in self.behind(vertex))
+    def _is_awaited(self, resumed: Vertex) -> bool:
+        return bool(resumed.held) or self._is_gathering(resumed)
+
+    def _delaying(self) -> list[Vertex]:
+        """Lists the resumed entries that keep packets waiting, and have patience left to lose.
+
+        An entry keeps its patience while it lacks its cells, or an earlier step still waits.
+        """
+        first_awaited: dict[NodeGeneration, tuple[int, int]] = {}
+        for vertex in filter(self._is_awaited, self._ticks_left):
+            step = _step(vertex)
+            first_awaited[vertex.generation] = min(step, first_awaited.get(vertex.generation, step))
+        return [
+            vertex
+            for runs in self._runs.values()
+            if any(other.holding and other.held for other in runs.later)
+            for vertex in runs.resumed
+            if self._ticks_left[vertex] and vertex.duty is Duty.RUN
+            if _step(vertex) <= first_awaited.get(vertex.generation, _step(vertex))
+        ]
 
 
 def takes_over_a_hold(resume: Vertex, place: NoRoute) -> bool:
@@ -135,13 +148,18 @@ def _step(run: Vertex) -> tuple[int, int]:
     return action.earlier_passes, action.segment
 
 
-def _groups_on_refusing_backups(vertex: Vertex) -> list[int]:
-    return [group for group in vertex.hops_in_use if vertex.kept_backup(group) in vertex.generation.refused]
+def _groups_on_refusing_backups(vertex: Vertex) -> list[NextHopGroup]:
+    refused = vertex.generation.refused
+    return [group for group in vertex.own_groups if group.kept_backup() in refused] if refused else []
 
 
-def _runs_before(resumed: Vertex, other: Vertex) -> bool:
-    """Whether an entry runs the same segment on later packets than a resumed `Run`."""
-    ours, theirs = resumed.entry.action, other.entry.action
-    if not (isinstance(ours, Run) and isinstance(theirs, Run)) or theirs.is_resumed:
-        return False
-    return ours.segment == theirs.segment and resumed.generation is other.generation
+def _give_up_refusing_backups(vertex: Vertex) -> list[NextHop]:
+    groups = _groups_on_refusing_backups(vertex)
+    backups = [group.hop_in_use for group in groups if group.hop_in_use]
+    for group in groups:
+        group.use(None)
+    return backups
+
+
+def _segment_of(run: Vertex) -> tuple[NodeGeneration, int]:
+    return run.generation, cast(Run, run.entry.action).segment

@@ -57,6 +57,7 @@ typedef struct {
     bool silent;   /* Python has been told of a probe with no answer. */
     bool watched, tapped;
     bool has_stopped_sending; /* Its outbox stays as it is until the session ends. */
+    size_t untaken; /* how many of its frames are among the upcalls */
     u64 read_bytes, stale_bytes, sent_bytes;
     double heard_at, spoke_at, probed_at, behind_since; /* The last two are 0 for never. */
     double reserve_bytes;
@@ -106,6 +107,7 @@ typedef struct {
     bool running, stopping, shares_rings, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
     double fence_s, now, busy_at, shrink_at, trim_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
+    size_t untaken;     /* the sum of the links' */
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */
@@ -161,6 +163,7 @@ void open_session(Datapath *, Link *, int socket);
 void close_session(Datapath *, Link *);
 void serve_link(Datapath *, Link *, u32 events);
 void resume_links(Datapath *);
+void note_upcalls_taken(Datapath *);
 void wake(Datapath *);
 void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);

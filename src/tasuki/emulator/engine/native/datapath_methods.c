@@ -104,7 +104,7 @@ static PyObject *get_doorbell(Datapath *self, PyObject *Py_UNUSED(nothing)) {
 
 static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
     PARSE("");
-    if (!self->upcalls.used && self->has_blocked_links)
+    if (self->has_blocked_links)
         resume_links(self);
     note_runs(self);
     if (self->activity & MOVED || self->loop->has_dropped)
@@ -118,6 +118,7 @@ static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
         add_to(&taken, Py_BuildValue("IIy#", header.kind, header.subject, rest.bytes + sizeof header,
                                      (Py_ssize_t)header.length));
     }
+    note_upcalls_taken(self);
     release(&self->upcalls);
     release(&self->dead_links);
     self->activity = self->wants_python = self->loop->has_dropped = 0;

@@ -19,7 +19,8 @@ enum { LARGEST_FRAME_BYTES = 1 << 28, TAG_BYTES = 2 };
 static const char FENCED[] = "\377fenced";
 
 enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20, MAY_FILL_A_SOCKET_BYTES = 32 << 10 };
-enum { MOST_UPCALL_BYTES = 8 << 20 };
+/* Python gets so many frames at once, and each link a few more. The rest stay in their sockets meanwhile. */
+enum { MOST_UPCALL_BYTES = 8 << 20, MOST_UNTAKEN_FRAMES = 2048, LEAST_UNTAKEN_FRAMES_OF_A_LINK = 32 };
 
 /* As shares of the fence time: when a receiver speaks unasked, a sender probes, a sender holds packets, a
  * probe's silence is reported, and a watched link is looked at. */
@@ -34,6 +35,16 @@ Link *find_link(Datapath *self, i64 number) {
 
 static void tell(Datapath *self, Link *link, u32 kind, Frame body) {
     upcall(self, kind, INDEX_IN(self->links, link), body);
+}
+
+static void leave_to_python(Datapath *self, Link *link, u32 kind, Frame body) {
+    tell(self, link, kind, body);
+    link->untaken++, self->untaken++;
+}
+
+static bool has_given_python_enough(Datapath *self, Link *link) {
+    return self->upcalls.used > MOST_UPCALL_BYTES ||
+           (self->untaken >= MOST_UNTAKEN_FRAMES && link->untaken >= LEAST_UNTAKEN_FRAMES_OF_A_LINK);
 }
 
 static void set_interest(Datapath *self, Link *link) {
@@ -265,13 +276,13 @@ static bool take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     if (kind == PACKETS_FRAME) {
         take_packets(self, link, body);
     } else if (kind == MESSAGE_FRAME) {
-        tell(self, link, MESSAGE, body);
+        leave_to_python(self, link, MESSAGE, body);
         link->blocked = true;
     } else if (kind == STREAM_FRAME && (link->diverted || !serve_stream(self, link, body))) {
-        tell(self, link, STREAM, body);
+        leave_to_python(self, link, STREAM, body);
         link->diverted = true;
     } else if (kind == LEASE_FRAME && !serve_lease(self, link, body)) {
-        tell(self, link, LEASE, body);
+        leave_to_python(self, link, LEASE, body);
     }
     return true;
 }
@@ -298,7 +309,7 @@ static void take_frames(Datapath *self, Link *link) {
             return;
         }
         bool would_overtake = link->blocked && kind != MESSAGE_FRAME && kind != PROBE_FRAME && kind != ALIVE_FRAME;
-        link->stalled = would_overtake || self->upcalls.used > MOST_UPCALL_BYTES;
+        link->stalled = would_overtake || has_given_python_enough(self, link);
         if (link->stalled || rest.length < FRAME_HEADER_BYTES + length)
             break;
         if (!take_frame(self, link, kind, slice(rest, FRAME_HEADER_BYTES, length))) {
@@ -404,15 +415,27 @@ void serve_link(Datapath *self, Link *link, u32 events) {
         read_link(self, link);
 }
 
-/* Goes on with what waited behind messages, now that Python has handled them all. */
+/* Goes on with what waited behind the messages that Python has taken, and so has handled by now. */
 void resume_links(Datapath *self) {
     self->has_blocked_links = false;
     FOR_EACH(Link, link, self->links) {
+        if (link->untaken) {
+            self->has_blocked_links = true;
+            continue;
+        }
         bool was_stalled = link->stalled;
         link->blocked = link->diverted = link->stalled = false;
         if (was_stalled)
             take_frames(self, link);
     }
+}
+
+void note_upcalls_taken(Datapath *self) {
+    if (!self->untaken)
+        return;
+    FOR_EACH(Link, link, self->links)
+        link->untaken = 0;
+    self->untaken = 0;
 }
 
 size_t unread_bytes(Link *link) {

@@ -105,6 +105,21 @@ static PyObject *loop_forget_markers(Loop *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+/* Adds them up by outlet, since a rule may have an exit for each of hundreds of ports. */
+static void take_departures(PyObject **taken, Rule *rule) {
+    Exit *end = rule->exits + rule->exit_count;
+    for (Exit *first = rule->exits; first < end; first++) {
+        if (!first->departures)
+            continue;
+        i64 departures = 0;
+        for (Exit *exit = first; exit < end; exit++)
+            if (exit->outlet == first->outlet)
+                departures += exit->departures, exit->departures = 0;
+        if (departures)
+            add_to(taken, Py_BuildValue("LLL", rule->tag, DEPARTED + first->outlet, departures));
+    }
+}
+
 static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
     if (!loop_is_ours(self))
         return NULL;
@@ -116,9 +131,7 @@ static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
         for (size_t i = 0; i < rule->number_count; rule->arrivals[i++] = 0)
             if (rule->arrivals[i])
                 add_to(&taken, Py_BuildValue("LLK", rule->tag, ARRIVED + rule->numbers[i], rule->arrivals[i]));
-        for (Exit *exit = rule->exits; exit < rule->exits + rule->exit_count; exit++->departures = 0)
-            if (exit->departures)
-                add_to(&taken, Py_BuildValue("LLL", rule->tag, DEPARTED + exit->outlet, exit->departures));
+        take_departures(&taken, rule);
         memset(rule->counts, 0, sizeof rule->counts);
         rule->counted = false;
     }

@@ -119,8 +119,8 @@ class Books:
         """Packets have gone to a neighbour, or if negative, have come from it or will not go after all."""
         if vertex := self._vertices.get(tag):
             vertex.generation.net_sent[neighbour] += packets
-            if packets > 0 and neighbour not in vertex.sent_to:
-                vertex.sent_to |= {neighbour}
+            if packets > 0:
+                vertex.generation.note_departure(vertex, neighbour)
 
     def _count_departures(self, vertex: Vertex, neighbour: str, packets: int) -> None:
         self.cross(vertex.tag, neighbour, packets)

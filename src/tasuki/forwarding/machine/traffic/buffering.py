@@ -43,7 +43,7 @@ class Taken(NamedTuple):
 
 
 class PacketBuffer:
-    """Keeps each generation's `buffered` up to date, and sets `news` when one changes."""
+    """Keeps each entry's and generation's `buffered` up to date, and sets `news` when one changes."""
 
     def __init__(self) -> None:
         self.news = False
@@ -68,8 +68,7 @@ class PacketBuffer:
 
     def places_of(self, vertex: Vertex) -> list[NoRoute]:
         """The groups of an entry at which packets are buffered."""
-        groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
-        return [NoRoute(vertex, group) for group in groups]
+        return [NoRoute(vertex, group) for group in sorted(vertex.buffered)]
 
     def put(self, end: NoRoute, batch: PacketBatch) -> bool:
         """Says whether there was room."""
@@ -176,11 +175,13 @@ class PacketBuffer:
     def _open(self, end: NoRoute) -> deque[_BufferedLot]:
         if end not in self._lots:
             self._lots[end] = deque()
+            end.vertex.buffered.add(end.group)
             end.vertex.generation.buffered.add((end.vertex.index, end.group))
             self.news = True
         return self._lots[end]
 
     def _close(self, end: NoRoute) -> deque[_BufferedLot]:
+        end.vertex.buffered.remove(end.group)
         end.vertex.generation.buffered.remove((end.vertex.index, end.group))
         self.news = True
         return self._lots.pop(end)

@@ -57,7 +57,7 @@ class NodeTraffic:
         self.links = links = LinkStates(outboxes, self.generations)
         self.books = books = Books(node, loop, links, self.vertices)
         self.marks = Marks(loop)
-        self.rules = rules = Rules(loop, links, buffer, self.marks)
+        self.rules = rules = Rules(loop, links, self.marks)
         self.holds = Holds(loop, books, rules, buffer, self.sort_output)
         self.ports = RackPorts(loop, links, books, rules, buffer, sort_output=self.sort_output)
         self.groups = Groups(

@@ -51,12 +51,19 @@ class Groups:
         if is_first and vertex.leases and vertex.is_open:
             self._rules.open(vertex)  # The loop would send later packets as soon as it had a lease.
 
-    def send_buffered(self, place: NoRoute) -> None:
-        """Sends one turn's worth of buffered packets along their group, which has a live hop again."""
+    def send_buffered(self, vertex: Vertex) -> bool:
+        """Sends one turn's worth along the groups that have a hop again. Says whether more could go."""
+        places = [place for place in self._buffer.places_of(vertex) if vertex.may_send(place.group)]
+        if not places:
+            return False
         self._sort_output()
-        for pieces in self._take_one_turn(place, place.vertex):
-            self._send_on(place, pieces)
-        self._rules.open(place.vertex)
+        for place in places:
+            for pieces in self._take_one_turn(place, vertex):
+                self._send_on(place, pieces)
+            if place in self._buffer:
+                break
+        self._rules.open(vertex)
+        return places[-1] in self._buffer
 
     def take_backups(self, neighbour: str, vertices: Mapping[int, Vertex]) -> None:
         """Sends on the packets that a dead link never took. They are older than any that are buffered."""
@@ -82,7 +89,7 @@ class Groups:
         for batch in chain.from_iterable(self._take_one_turn(end, vertex)):
             self._books.move(end.vertex, vertex, batch.packets)
             if vertex.next_hop(0):  # Only so that senders are told. The loop drops what does not fit.
-                self._fitting(batch, NoRoute(vertex, 0), self._rules.exit(vertex, 0))
+                self._fitting(batch, NoRoute(vertex, 0), self._rules.exit(vertex.groups[0]))
             batch.addressed_to(vertex.tag, self._loop).put_back(self._loop)
         self._sort_output()
 
@@ -109,7 +116,7 @@ class Groups:
 
     def _send_on(self, place: NoRoute, pieces: list[PacketBatch]) -> None:
         """The group must have a live hop."""
-        tag, exit_ = place.vertex.tag, self._rules.exit(*place)
+        tag, exit_ = place.vertex.tag, self._rules.exit(place.vertex.groups[place.group])
         neighbour = self._links.neighbours[exit_.outlet]
         for piece in pieces:
             fitting = self._fitting(piece, place, exit_)

@@ -53,7 +53,7 @@ class LinkStates:
     def has_packets_of(self, vertex: Vertex) -> bool:
         return self.outboxes.has_packets_of(vertex.tag)
 
-    def send(self, neighbour: str, message: Message) -> None:
+    def send(self, neighbour: str, message: Message, copies: int = 1) -> None:
         """Puts a message in its deployment's queue for a neighbour."""
         link = self.numbers[neighbour]
         if isinstance(message, Commit | LastDelivery):
@@ -65,7 +65,7 @@ class LinkStates:
             held.loading[neighbour].append(message)
         else:
             self.outboxes.put_message(
-                link, held.routes.deployment if held else NO_DEPLOYMENT, number, message
+                link, held.routes.deployment if held else NO_DEPLOYMENT, number, message, copies
             )
 
     def send_packets(self, neighbour: str, batch: PacketBatch) -> None:

@@ -10,7 +10,6 @@ may be numbered anew.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import replace
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
@@ -64,10 +63,10 @@ class RackPorts:
     def await_new_routes(self) -> None:
         """Has the ports that were told to drop their packets, for lack of a path, buffer them instead."""
         for entrance in list(self._rules.entrances.values()):
-            routes, groups = entrance.generation.routes, entrance.entry.groups
-            dropping = [(entrance.index, group) for group in groups if entrance.drops(group)]
+            dropping = [group for group in entrance.own_groups if entrance.drops(group.number)]
             if dropping and entrance.has_input:
-                entrance.generation.routes = replace(routes, waits=(*routes.waits, *dropping))
+                for group in dropping:
+                    group.waits = True
                 self._rules.open(entrance)
 
     # Packets that wait in the loop for a lease

@@ -1,11 +1,12 @@
 """Turns each entry, as it is at present, into a rule of the packet loop."""
 
 from collections.abc import Mapping
+from operator import attrgetter
 
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import TO_STANDBY, Arbiter, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.next_hops import NextHopGroup
 from tasuki.forwarding.machine.traffic.links import LinkStates
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.machine.vertex import Duty, Vertex
@@ -29,6 +30,7 @@ OWN_OUTLETS = TAGS
 HOST_OUTLETS = OWN_OUTLETS + TAGS
 """The one at `HOST_OUTLETS + tag` takes a `Deliver` entry's packets out of the fabric."""
 BACKLOG_OUTLET = HOST_OUTLETS + TAGS
+_exit_of = attrgetter("exit")
 
 
 class Rules:
@@ -38,16 +40,16 @@ class Rules:
     under its deployment. `announced_users` has the deployment that the last config named for each VNI.
     """
 
-    def __init__(self, loop: Loop, links: LinkStates, buffer: PacketBuffer, marks: Marks) -> None:
+    def __init__(self, loop: Loop, links: LinkStates, marks: Marks) -> None:
         self.deliveries: dict[int, Port] = {}
         self.entrances: dict[int | str, Vertex] = {}
         self.announced_users: Mapping[int, str] = {}
-        self._loop, self._links, self._buffer, self._marks = loop, links, buffer, marks
+        self._loop, self._links, self._marks = loop, links, marks
 
     def open(self, vertex: Vertex) -> None:
         """Sets an entry's rule for its present sources, hops and hold."""
         action = vertex.entry.action
-        senders = set(vertex.sources) - vertex.generation.dead
+        senders = vertex.sources.keys() - vertex.generation.dead
         sources = frozenset([RELEASED, *(self._links.numbers[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex)
@@ -88,18 +90,18 @@ class Rules:
             return False
         return self.announced_users.get(entrance.vni) not in (None, entrance.generation.routes.deployment)
 
-    def exit(self, vertex: Vertex, group: int) -> GroupExit:
+    def exit(self, group: NextHopGroup) -> GroupExit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
-        exit_, hops = None, vertex.ways(group)
-        first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
+        exit_, hops = None, group.ways()
+        first = hops.index(chosen) if (chosen := group.next_hop()) else 0
         if chosen:
-            vertex.hops_in_use[group] = chosen
+            group.use(chosen)
         for hop in reversed(hops[first:]):
-            tag = vertex.generation.tag_of(hop)
+            tag = group.generation.tag_of(hop)
             exit_ = GroupExit(
                 self._links.numbers[hop.node], tag, self._links.most_bytes[hop.node], backup=exit_
             )
-        return exit_ or GroupExit(NO_ROUTE_OUTLET, vertex.tag)
+        return exit_ or _to_buffer(group)
 
     def _running_rule(self, vertex: Vertex, run: Run, sources: frozenset[int]) -> Rule:
         routes = vertex.generation.routes
@@ -131,23 +133,23 @@ class Rules:
 
     def _exits(self, vertex: Vertex) -> dict[int, GroupExit | None]:
         """A group's new packets queue behind any that it has buffered."""
-        exits: dict[int, GroupExit | None] = {}
-        for group in vertex.entry.groups:
-            if group == TO_STANDBY:
-                continue
-            if vertex.drops(group):
-                exits[group] = None
-            elif NoRoute(vertex, group) in self._buffer or not _leads_on(vertex, group):
-                exits[group] = GroupExit(NO_ROUTE_OUTLET, vertex.tag)
-            else:
-                exits[group] = self.exit(vertex, group)
-        if vertex.gate:
-            return {
-                group: exit_
-                and GroupExit(GATE_OUTLETS + vertex.holder, vertex.tag, exit_.most_bytes, backup=exit_)
-                for group, exit_ in exits.items()
-            }
+        table = vertex.generation.groups
+        for group in table.unrouted_of(vertex):
+            table.set_exit(group, self._exit_of(vertex, group))
+        # An entry's `groups` begin with its `port_groups`.
+        exits = dict(zip(vertex.groups, map(_exit_of, vertex.port_groups), strict=False))
+        for number in vertex.buffered & exits.keys():
+            exits[number] = exits[number] and _through_gate(vertex, _to_buffer(vertex.groups[number]))
+        for group in vertex.own_groups:
+            if group.number != TO_STANDBY:
+                exits[group.number] = self._exit_of(vertex, group, is_behind=group.number in vertex.buffered)
         return exits
+
+    def _exit_of(self, vertex: Vertex, group: NextHopGroup, *, is_behind: bool = False) -> GroupExit | None:
+        if vertex.drops(group.number):
+            return None
+        leads_on = not is_behind and _leads_on(vertex, group.number)
+        return _through_gate(vertex, self.exit(group) if leads_on else _to_buffer(group))
 
     def _set_entrance(self, vertex: Vertex) -> None:
         """Gives a port to an entry, unless a newer one has it.
@@ -189,6 +191,17 @@ class Rules:
                 renewals=leases.renewals if leases else None,
             )
             self._loop.set_ingress(vertex.vni, rule)
+
+
+def _to_buffer(group: NextHopGroup) -> GroupExit:
+    """A packet that stays on this node goes by its origin, so any entry's tag will do."""
+    return GroupExit(NO_ROUTE_OUTLET, group.users[0].tag)
+
+
+def _through_gate(vertex: Vertex, exit_: GroupExit) -> GroupExit:
+    if vertex.gate is None:
+        return exit_
+    return GroupExit(GATE_OUTLETS + vertex.holder, vertex.holder, exit_.most_bytes, backup=exit_)
 
 
 def _leads_on(vertex: Vertex, group: int) -> bool:
