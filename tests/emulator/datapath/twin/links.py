@@ -308,7 +308,9 @@ class Link:
         self._take_frames()
 
     def resume(self) -> None:
-        """Goes on with what waited behind messages, now that Python has handled them all."""
+        """Goes on with what waited behind the messages that Python has taken, and so has handled by now."""
+        if self._shared.untaken[self._number]:
+            return
         was_stalled, self._blocked, self._stalled = self._stalled, False, False
         if was_stalled:
             self._take_frames()
@@ -323,7 +325,7 @@ class Link:
                 self.end_session()
                 return
             would_overtake = self._blocked and kind in (frames.PACKETS, frames.STREAM, frames.LEASE)
-            self._stalled = would_overtake or self._shared.is_python_behind
+            self._stalled = would_overtake or self._shared.has_given_python_enough(self._number)
             if self._stalled or body is None:
                 break
             del self._unread[: frames.HEADER.size + len(body)]
@@ -342,12 +344,12 @@ class Link:
             if self.tapped:
                 self._tell(Upcall.RECEIVED, body)
         elif kind == frames.MESSAGE:
-            self._tell(Upcall.MESSAGE, body)
+            self._shared.leave_to_python(Upcall.MESSAGE, self._number, body)
             self._blocked = True
         elif kind == frames.STREAM:
-            self._tell(Upcall.STREAM, body)
+            self._shared.leave_to_python(Upcall.STREAM, self._number, body)
         elif kind == frames.LEASE:
-            self._tell(Upcall.LEASE, body)
+            self._shared.leave_to_python(Upcall.LEASE, self._number, body)
 
 
 def _since_last_data_s(descriptor: int) -> float:

@@ -3,6 +3,7 @@
 import math
 import select
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -13,6 +14,7 @@ from tasuki.forwarding.machine.outboxes import PlainOutboxes
 # How long a socket must have had more than one read could take, and how often Python is then told.
 _STANDING_S, _OVERLOADED_EVERY_S = 0.1, 0.08
 _MOST_QUIET_UPCALL_BYTES, _MOST_UPCALL_BYTES = 256 << 10, 8 << 20
+_MOST_UNTAKEN_FRAMES, _LEAST_UNTAKEN_FRAMES_OF_A_LINK = 2048, 32
 
 
 class Outboxes(PlainOutboxes):
@@ -40,6 +42,7 @@ class Shared:
         self.handlers: dict[int, Callable[[int], None]] = {}
         self.moved = self.wants_python = False
         self.overloaded_at: dict[bytes, float] = {}  # By source.
+        self.untaken: Counter[int] = Counter()  # By link, its frames among the upcalls.
         self.upcalls: list[tuple[int, int, bytes]] = []
         self.batch_budget: BatchBudget | None = None
         self.dead_links: list[int] = []  # The dead links that Python has yet to hear of.
@@ -63,9 +66,14 @@ class Shared:
         can_wait = kind in (Upcall.SHED, Upcall.UNREACHABLE)
         self.wants_python |= not can_wait or self._upcall_bytes > _MOST_QUIET_UPCALL_BYTES
 
-    @property
-    def is_python_behind(self) -> bool:
-        return self._upcall_bytes > _MOST_UPCALL_BYTES
+    def leave_to_python(self, kind: Upcall, link: int, body: bytes) -> None:
+        self.upcall(kind, link, body)
+        self.untaken[link] += 1
+
+    def has_given_python_enough(self, link: int) -> bool:
+        has_had_its_share = self.untaken[link] >= _LEAST_UNTAKEN_FRAMES_OF_A_LINK
+        is_long = self.untaken.total() >= _MOST_UNTAKEN_FRAMES
+        return self._upcall_bytes > _MOST_UPCALL_BYTES or (is_long and has_had_its_share)
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         if self.moved:
@@ -73,6 +81,7 @@ class Shared:
         if self.loop.ran:
             self.upcall(Upcall.SEGMENT_RAN, 0)
         upcalls, self.upcalls, self._upcall_bytes = self.upcalls, [], 0
+        self.untaken.clear()
         self.dead_links.clear()
         self.moved = self.loop.ran = self.wants_python = False
         return upcalls

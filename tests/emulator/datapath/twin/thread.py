@@ -91,9 +91,8 @@ class PythonDatapath:
         return min([0 if self._is_releasing else self._watch_at, *silences, *batches, *outboxes])
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
-        if not self._shared.upcalls:
-            for link in self._links.values():
-                link.resume()
+        for link in self._links.values():
+            link.resume()
         return self._shared.take_upcalls()
 
     # One round
