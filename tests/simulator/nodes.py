@@ -135,7 +135,7 @@ class Process:
         self.loop = WatchedLoop(budget_bytes, self._now_s)
         return self.loop
 
-    def _empty_sockets(self) -> bool:
+    def _empty_sockets(self, _vnis) -> bool:
         self.read_datagrams()
         return True
 

@@ -5,6 +5,7 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
+from dataclasses import replace
 from typing import NamedTuple, cast
 
 from tasuki.fabric import TAG_BYTES
@@ -166,6 +167,10 @@ class PacketLoop:
         self._most_carried_bytes = budget_bytes - TAG_BYTES
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
+        if rule and rule.shared_exits:
+            rule = replace(
+                rule, exits={each.group: each.exit for each in rule.shared_exits} | dict(rule.exits)
+            )
         self._rules[tag] = rule
         self._sampled.discard(tag)
         if rule and rule.runner:
@@ -249,7 +254,9 @@ class PacketLoop:
         if rule.renewals:
             rule.renewals[0] = self._clock()
         if len(frame) > rule.most_bytes:
-            self._append(rule.tag, 0, GroupExit(rule.too_big, rule.tag), _LoopPacket(frame, excess))
+            self._counts[rule.tag, PacketEvent.TOO_BIG] += 1
+            if self._has_room_for_copies(rule.too_big):
+                self._append(rule.tag, 0, GroupExit(rule.too_big, rule.tag), _LoopPacket(frame, excess))
             return
         if len(frame) > rule.most_bytes - rule.growth_bytes:
             self._append(rule.tag, 0, GroupExit(MAY_GROW_OUTLET, rule.tag), _LoopPacket(frame, 0))
@@ -458,10 +465,13 @@ class PacketLoop:
                 packet = packet._replace(mark=self._renumberings[tag].give())
             self._leave(tag, port, exit_ := rule.exits[port], packet)
             if exit_ and len(packet.frame) > exit_.most_bytes:
-                if GROWN_OUTLET not in self.outlets or len(self.outlets[GROWN_OUTLET][0]) < COPIED_BYTES:
+                if self._has_room_for_copies(GROWN_OUTLET):
                     self._trace(tag, rule, GROWN_OUTLET, len(packet.frame), came)
             elif exit_ and len(packet.frame) > rule.large_bytes:
                 self._trace(tag, rule, MAY_GROW_OUTLET, fingerprint(packet.frame), came)
+
+    def _has_room_for_copies(self, outlet: int) -> bool:
+        return outlet not in self.outlets or len(self.outlets[outlet][0]) < COPIED_BYTES
 
     def _trace(self, tag: int, rule: Rule, outlet: int, outcome: int, came: bytes) -> None:
         body = TRACE_BODY.pack(outcome, fingerprint(came), rule.in_port)

@@ -97,6 +97,14 @@ class SenderRule:
     closes_the_rest: bool = False
 
 
+@dataclass(slots=True)
+class PortDemand:
+    """The sum of the rows of a demand that start at one port."""
+
+    pps: float = 0
+    bytes_per_s: float = 0
+
+
 @dataclass(frozen=True, slots=True)
 class NodeRoutes:
     """One node's share of one generation. The tag of its entry i is `first_tags[node] + i`.
@@ -183,6 +191,14 @@ class NodeRoutes:
         """Whether the node just passes packets from neighbour to neighbour."""
         is_plain = all(isinstance(entry.action, Forward) for entry in self.entries)
         return is_plain and not (self.ports or self.waits or self.invitations)
+
+    def demand_by_vni(self) -> dict[int, PortDemand]:
+        by_port = {port.port: PortDemand() for port in self.ports}
+        for row in self.demand:
+            if of_port := by_port.get(row.from_port):
+                of_port.pps += row.pps
+                of_port.bytes_per_s += row.pps * row.packet_bytes
+        return {port.vni: by_port[port.port] for port in self.ports if not port.is_cpu}
 
     def step_of(self, run: Run) -> int:
         """Returns how many segments a packet has run before this one, in all its passes."""

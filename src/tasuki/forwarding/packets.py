@@ -12,7 +12,7 @@ packet's tag, and a marker is sent only where they would not. So packets carry n
 
 import enum
 import struct
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -40,7 +40,8 @@ ORIGIN_BYTES = _ORIGIN.size
 GROUPS = 1 << 16
 REVISIONS = 1 << 32
 """A packet has its revision modulo this, and 0 for none."""
-NO_TAG = -1
+NO_TAG = NO_OUTLET = -1
+_EXIT = struct.Struct("=4q16x")
 # A rule that is sampled also puts each frame that its segment takes and gives in this outlet. The tag of
 # such a record is the output port, or else one of the other two.
 SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
@@ -177,6 +178,24 @@ class GroupExit(NamedTuple):
             yield from self.backup.with_backups()
 
 
+def pack_exit(group: int, first: GroupExit | None) -> bytes:
+    """Returns a group's exits as the native loop keeps them: see `Exit` in loop.h."""
+    exits = (first or GroupExit(NO_OUTLET, 0)).with_backups()
+    return b"".join(_EXIT.pack(group, each.outlet, each.tag, each.most_bytes) for each in exits)
+
+
+class SharedExit(NamedTuple):
+    """A group's exit that hundreds of rules may have. It is packed once for all of them."""
+
+    group: int
+    exit: GroupExit | None
+    packed: bytes
+
+    @classmethod
+    def of(cls, group: int, exit_: GroupExit | None) -> "SharedExit":
+        return cls(group, exit_, pack_exit(group, exit_))
+
+
 class CopyAllowance:
     """The packets that a segment may make, dropped or not, before further copies count as excess.
 
@@ -214,6 +233,7 @@ class Rule:
     A frame that its runner gives out with more than `large_bytes` leaves a trace in `MAY_GROW_OUTLET`.
     A runner with registers has a `holder`, whose number is the tag of one of its entries.
     Only a last segment has `ways_out`: where it sends a lease's probe that has come straight from a rack.
+    Its groups to ports are in `shared_exits`, and not in `exits`.
     """
 
     sources: frozenset[int]
@@ -227,14 +247,16 @@ class Rule:
     ordering: Ordering = field(default_factory=Ordering)
     holder: int = NO_TAG
     ways_out: tuple[GroupExit, ...] | None = None
+    shared_exits: Sequence[SharedExit] = ()
 
 
 @dataclass(frozen=True, slots=True)
 class IngressRule:
     """For a VNI: a flow takes the group whose number is how many of `bounds` are at or below its hash.
 
-    A frame longer than `most_bytes` goes to the outlet `too_big` instead, with this rule's tag. A frame
-    within `growth_bytes` of that limit is copied to `MAY_GROW_OUTLET`. With `lanes`, packets get marks.
+    A frame longer than `most_bytes` is dropped, and copied to the outlet `too_big` unless that has
+    `COPIED_BYTES`. A frame within `growth_bytes` of the limit is copied to `MAY_GROW_OUTLET`. With `lanes`,
+    packets get marks.
 
     `lease_ends` says, by the loop's clock, until when each group may send packets over a link. Later packets
     are held in the loop: see `lane_holds.py`. The loop reads the array itself, so a lease needs no new rule.

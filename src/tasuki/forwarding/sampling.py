@@ -15,6 +15,8 @@ from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP, drop_after_se
 
 FIRST_SEGMENT_BYTES = 1 << 20
 """A switch stops sampling once it has seen this much, in and out."""
+_RECORD_BYTES = 64
+"""About what it takes to keep a frame's digest, and to note a drop."""
 _LATER_SEGMENTS_SHARE = 3
 """Later segments see more before they stop, so that they also see the first one's last packets."""
 
@@ -62,7 +64,7 @@ class Sampler:
         if not isinstance(action, Run):
             return
         step = action.earlier_passes, action.segment
-        self._room_bytes -= len(frame) / (_LATER_SEGMENTS_SHARE if any(step) else 1)
+        self._room_bytes -= (len(frame) + _RECORD_BYTES) / (_LATER_SEGMENTS_SHARE if any(step) else 1)
         if kind == SAMPLE_ARRIVAL:
             whole = None if any(step) else frame
             self.runs.append(SegmentRun(generation, step, action.in_port, _digest(frame), whole))

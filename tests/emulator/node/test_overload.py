@@ -228,7 +228,7 @@ def test_batches_are_at_their_longest_for_a_while_after_a_node_has_starved():
 
 def test_a_port_that_sends_just_its_demand_earns_its_burst_back_within_a_minute():
     routes = stateless(1, demand_pps=1000)["west"]
-    policer, (row,) = policer_of(routes, VNI), routes.demand
+    policer, (row,) = policer_of(routes, routes.demand_by_vni()[VNI]), routes.demand
     for bucket, sent_per_s in ((policer.packets, row.pps), (policer.bytes_, row.pps * row.packet_bytes)):
         assert (bucket.per_s - sent_per_s) * 60 >= bucket.depth
 

@@ -69,7 +69,8 @@ async def test_a_port_takes_trains_only_while_it_is_busy_and_guarded(port):
     assert await port.takes_trains()
     port.intake.follow_rates({})
     assert not await port.takes_trains()
-    await until(lambda: port.intake.follow_rates(BUSY))
+    await until(lambda: port.intake.follow_rates({}) or not port.intake.is_guarded)
+    port.intake.follow_rates(BUSY)
     assert await port.takes_trains()
     port.guard.close()
     port.intake.follow_rates(BUSY)
@@ -105,7 +106,7 @@ async def test_no_trains_are_taken_where_one_could_hide_a_forbidden_vni(port):
     port.intake.follow_rates(BUSY)
     port.intake.restrict_senders((SenderRule(((VNI + 1, VNI + 1),), ("10.0.0.0/8",)),))
     assert not await port.takes_trains()
-    await until(lambda: not port.intake.follow_rates(BUSY) and not port.intake.is_guarded)
+    await until(lambda: port.intake.follow_rates(BUSY) or not port.intake.is_guarded)
     assert not await port.takes_trains()
 
 

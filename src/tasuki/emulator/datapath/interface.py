@@ -141,10 +141,11 @@ class SwitchDatapath(Protocol):
 class Datapath(SwitchDatapath, Protocol):
     """What an endpoint needs besides, for its hosts."""
 
-    def set_intake(self, socket: int, interval_s: float, phase_s: float, elder: int, /) -> None:
+    def set_intake(self, socket: int, interval_s: float, phase_s: float, trains: int, /) -> None:
         """Reads VXLAN from a socket, once in each interval, or with 0 as soon as it comes.
 
-        Sockets with one phase are read at the same instants. The socket `elder` is emptied first, unless -1.
+        Sockets with one phase are read at the same instants. `trains` is the socket in which the same
+        port takes trains, or -1. The two are read as one, in the order in which their datagrams came.
         """
 
     def set_batch_budget(self, budget: BatchBudget, /) -> None:
@@ -154,7 +155,7 @@ class Datapath(SwitchDatapath, Protocol):
         """Stops reading a socket for good, and leaves its queued datagrams in it."""
 
     def empty_intake(self, socket: int, /) -> None:
-        """Reads at once all that a socket holds."""
+        """Reads at once all that a socket holds, and what came earlier to the other socket of its port."""
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
         """Sets a port's policer.

@@ -1,19 +1,18 @@
 """The native twin of `tasuki.forwarding.loop.PacketLoop`."""
 
-import functools
 from array import array
 from collections.abc import Iterable, Mapping
+from operator import attrgetter
 
 from tasuki.emulator.engine import _native
 from tasuki.emulator.engine.segment import Runner
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.kept_counts import KeptCounts
-from tasuki.forwarding.packets import NO_TAG, GroupExit, IngressRule, Records, Rule
+from tasuki.forwarding.packets import NO_OUTLET, NO_TAG, GroupExit, IngressRule, Records, Rule, pack_exit
 from tasuki.system.program_clock import PROGRAM_CLOCK
 
 _VNI_KEY = 1 << 24
-_NO_OUTLET = -1
-_NO_ROUTE = GroupExit(_NO_OUTLET, 0)
+_packed = attrgetter("packed")
 
 
 def set_clock_origin(origin_us: int) -> None:
@@ -54,9 +53,12 @@ class NativeLoop:
         machine = rule.runner.machine if rule.runner else None
         if machine and rule.allowance:
             machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s, rule.allowance.packet_s)
-        sources, exits = _words(rule.sources), _exits(rule.exits)
+        sources, exits = (
+            _words(rule.sources),
+            b"".join([*map(_packed, rule.shared_exits), _exits(rule.exits)]),
+        )
         limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
-        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits, rule.holder)
+        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, NO_OUTLET, 0, *limits, rule.holder)
         self._keep_counts(tag, tag)
         if rule.ways_out is not None:
             self._loop.set_ways_out(tag, _exits(dict(enumerate(rule.ways_out))))
@@ -169,10 +171,4 @@ def _words(numbers: Iterable[int]) -> bytes:
 
 
 def _exits(exits: Mapping[int, GroupExit | None]) -> bytes:
-    return b"".join(map(_packed_exit, exits, exits.values()))
-
-
-@functools.lru_cache(maxsize=1 << 13)  # The entries of a last segment have the same exits to ports.
-def _packed_exit(group: int, first: GroupExit | None) -> bytes:
-    exits = (first or _NO_ROUTE).with_backups()
-    return b"".join(_words((group, each.outlet, each.tag, each.most_bytes, 0, 0)) for each in exits)
+    return b"".join(map(pack_exit, exits, exits.values()))

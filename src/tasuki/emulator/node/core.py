@@ -14,7 +14,7 @@ import functools
 import os
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -317,8 +317,8 @@ class Node:
         with self.exclusive():
             self._machine.transfer_vnis(transfers)
 
-    def _empty_sockets(self) -> bool:
-        return self._hosts is None or self._hosts.empty_sockets()
+    def _empty_sockets(self, vnis: Container[int]) -> bool:
+        return self._hosts is None or self._hosts.empty_sockets(vnis)
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         with self.exclusive():

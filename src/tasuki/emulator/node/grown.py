@@ -23,7 +23,7 @@ import contextlib
 import itertools
 import socket
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
@@ -41,6 +41,7 @@ from tasuki.wire.directory import Directory
 from tasuki.wire.overload import GrownPacket, notice_socket, send_grown, take_notices
 
 MOST_REMEMBERED_FRAMES, MOST_REMEMBERED_BYTES = 8192, 12 << 20
+_MOST_BYTES_OF_A_DEPLOYMENT = 4 * MOST_REMEMBERED_BYTES  # At one rack.
 # A host sends again what it has heard nothing of, so some may go unanswered when there are very many.
 _REPORTS_PER_S = 250
 # One memory's searches get a twentieth of the time, of which they can save up a few seconds' worth.
@@ -70,17 +71,20 @@ class GrownFrames(Generic[_Original]):
     def __init__(self, read: Callable[[bytes], tuple[int, _Original]]) -> None:
         self._read = read
         self._lots: deque[_FrameLot[_Original]] = deque()
-        self._packets = self._size_bytes = 0
+        self._packets = self.size_bytes = 0
         self._searched_until = 0.0
 
     def remember(self, records: bytes, packets: int) -> None:
         self._lots.append(_FrameLot(records, packets))
         self._packets += packets
-        self._size_bytes += len(records)
-        while self._packets > MOST_REMEMBERED_FRAMES or self._size_bytes > MOST_REMEMBERED_BYTES:
+        self.size_bytes += len(records)
+        self.keep_latest(MOST_REMEMBERED_BYTES)
+
+    def keep_latest(self, most_bytes: int) -> None:
+        while self._packets > MOST_REMEMBERED_FRAMES or self.size_bytes > most_bytes:
             oldest = self._lots.popleft()
             self._packets -= oldest.packets
-            self._size_bytes -= len(oldest.records)
+            self.size_bytes -= len(oldest.records)
 
     def take(self, wanted: int) -> _Original | None:
         """Returns and forgets the latest with this fingerprint, unless searches have used up their time."""
@@ -227,17 +231,28 @@ class GrownAnswerer:
             for deployment, port, starts in msgspec.msgpack.decode(inherited, type=_Bequest):
                 for start in starts:
                     self._inherited[deployment, port.port, start.fingerprint] = port, start
+        self._bytes: Counter[str] = Counter()  # By deployment.
         self._memories: defaultdict[tuple[str, Port], GrownFrames[bytes]] = defaultdict(
             lambda: GrownFrames(lambda frame: (fingerprint(frame), frame))
         )
 
     def remember(self, deployment: str, batch: MayGrow) -> None:
-        self._memories[deployment, batch.port].remember(batch.records, batch.packets)
+        """A deployment's ports share their room. Once it is full, the fullest give up their oldest frames."""
+        memory = self._memories[deployment, batch.port]
+        self._bytes[deployment] -= memory.size_bytes
+        memory.remember(batch.records, batch.packets)
+        self._bytes[deployment] += memory.size_bytes
+        if self._bytes[deployment] > _MOST_BYTES_OF_A_DEPLOYMENT:
+            of_ports = [each for (name, _), each in self._memories.items() if name == deployment]
+            for each in of_ports:
+                each.keep_latest(_MOST_BYTES_OF_A_DEPLOYMENT // 2 // len(of_ports))
+            self._bytes[deployment] = sum(each.size_bytes for each in of_ports)
 
     def keep_only(self, deployments_by_vni: Mapping[int, str]) -> None:
         for deployment, port in list(self._memories):
             if deployments_by_vni.get(port.vni) != deployment:
-                del self._memories[deployment, port]
+                self._bytes[deployment] -= self._memories.pop((deployment, port)).size_bytes
+        self._bytes = +self._bytes
 
     def bequest(self) -> bytes:
         """Returns each port's latest frames, for a successor. It is empty if there are none."""

@@ -11,9 +11,10 @@ import socket
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import AbstractContextManager
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -31,7 +32,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.node import SHED_EXCESS, UNKNOWN_FATE, UNREAD_TRAINS
-from tasuki.forwarding.packets import record, split_records, vxlan_header
+from tasuki.forwarding.packets import CopyAllowance, record, split_records, vxlan_header
 from tasuki.system.priorities import available_cores
 from tasuki.wire.directory import DefaultSenders, Directory
 from tasuki.wire.keyring import edition_of
@@ -52,6 +53,9 @@ _UNINVOLVED_REST_S = 0.4
 # Counts are collected a little more often than this while packets flow.
 _RATES_GOOD_FOR_S = 0.6
 _LOOK_AT_SENDERS_EVERY_S = 0.25
+
+MOST_ANSWERS_PER_S = 1000
+"""A deployment gets ICMP for so many frames that are too big. A host sends again what it has not heard of."""
 
 SOURCE_PORTS = 8
 """How many source ports the datagrams to one host use.
@@ -93,6 +97,7 @@ class Hosts:
         self._keeper, self._name_for_frames = addresses.process_probe, f"{name}'s large frames"
         frames, sockets = take_sockets(self._keeper, self._name_for_frames) if self._keeper else (b"", [])
         self._grown = GrownAnswerer(frames)
+        self._answers: dict[str, CopyAllowance] = {}  # By deployment.
         self._deliveries: dict[int, Port] = {}
         self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
         self._measured_at = time.monotonic()
@@ -148,13 +153,18 @@ class Hosts:
             self._datapath.remove_policer(vni)
         earlier, self._policers = self._policers, {}
         for vni, routes in routes_by_vni.items():
-            policer = self._policers[vni] = policer_of(routes, vni)
+            policer = self._policers[vni] = policer_of(
+                routes, self._machine.demand_of(routes.generation, vni)
+            )
             if vni in earlier and earlier[vni].deployment == policer.deployment:
                 self._policers[vni] = earlier[vni].with_demand_of(policer)
             self._set_policer(vni)
         deployments = {vni: policer.deployment for vni, policer in self._policers.items()}
         if deployments != self._deployments and not self._has_left:
             self._grown.keep_only(deployments)
+            self._answers = {
+                name: self._answers[name] for name in self._answers.keys() & deployments.values()
+            }
             has_new_ports = not deployments.keys() <= self._deployments.keys()
             self._deployments = deployments
             for sock in self._intake.steer(deployments):
@@ -164,11 +174,11 @@ class Hosts:
             if has_new_ports:
                 self._empty_common_socket()
 
-    def empty_sockets(self) -> bool:
-        """Reads all that hosts have sent so far, each port's datagrams in order. False once it has left."""
-        for sock, _, elder in () if self._has_left else self._intake.sources():
-            for each in filter(None, (elder, sock)):
-                self._datapath.empty_intake(each.fileno())
+    def empty_sockets(self, vnis: Container[int]) -> bool:
+        """Reads all that hosts have sent on some VNIs so far. False once it has left."""
+        for sock, vni, _ in () if self._has_left else self._intake.sources():
+            if vni is None or vni in vnis:
+                self._datapath.empty_intake(sock.fileno())
         return not self._has_left
 
     def _empty_common_socket(self) -> None:
@@ -216,10 +226,16 @@ class Hosts:
             if notice.port.vni in self._deployments:
                 self._grown.remember(self._deployments[notice.port.vni], notice)
         elif isinstance(notice, TooBig):
-            answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
-            self._send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
+            self._answer_too_big(notice)
         elif failed := self._send(notice.port, notice.records):
             self.count_unreachable(notice.port.vni, failed)
+
+    def _answer_too_big(self, notice: TooBig) -> None:
+        deployment, now = self._deployments.get(notice.port.vni, NO_DEPLOYMENT), time.monotonic()
+        allowance = self._answers.setdefault(deployment, CopyAllowance(MOST_ANSWERS_PER_S, 0))
+        frames = takewhile(lambda _: allowance.spend(0, now), split_records(notice.records))
+        answers = (answer_too_big(frame, notice.tenant_mtu_bytes) for _, frame in frames)
+        self._send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
 
     def deployment_at(self, descriptor: int) -> str:
         return self._intake.deployment_at(descriptor)
@@ -272,13 +288,11 @@ class Hosts:
         for vni, policer in self._policers.items():
             for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
                 limit.admitted_pps = packets / window_s
-        left = self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
+        self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
         MACHINE_RATES.post(self._device_id, [sum(each) / window_s for each in self._admitted.values()], now)
         self._measured_at, self._admitted, self._offered = now, {}, Counter()
         self._judge_backlogs(now)
         self._watch_intake()
-        for sock in left:
-            self._datapath.empty_intake(sock.fileno())
         self._look_while_guarded()
 
     def _judge_backlogs(self, now: float) -> None:
@@ -339,11 +353,11 @@ class Hosts:
         All ports of a deployment get one phase, so that their batches merge where their routes meet.
         """
         interval_s = self._batch_interval_s(time.monotonic())
-        for sock, vni, elder in self._intake.sources():
+        for sock, vni, trains in self._intake.sources():
             policer = None if vni is None else self._policers.get(vni)
             deployment = policer.deployment if policer else NO_DEPLOYMENT
             phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S
-            self._datapath.set_intake(sock.fileno(), interval_s, phase_s, elder.fileno() if elder else -1)
+            self._datapath.set_intake(sock.fileno(), interval_s, phase_s, trains.fileno() if trains else -1)
 
     def _batch_interval_s(self, now: float) -> float:
         if not self._load:

@@ -74,11 +74,11 @@ class _Bequest(msgspec.Struct, frozen=True):
 
 
 class IntakeSource(NamedTuple):
-    """A socket to read, and the VNI that is steered to it. What `elder` holds came first."""
+    """A socket to read, and the VNI that is steered to it. A port's plain socket names its other one."""
 
     socket: socket.socket
     vni: int | None
-    elder: socket.socket | None
+    trains: socket.socket | None
 
 
 class Intake:
@@ -181,13 +181,12 @@ class Intake:
         return self._guarded is not None
 
     def sources(self) -> Iterator[IntakeSource]:
-        """Yields the sockets to read.
-
-        Sockets for trains go first, since a guard may stop trains at any moment.
-        """
+        trains = {
+            each.vni: each.socket for each in self._queues if each.takes_trains and each.vni is not None
+        }
         for queue in self._queues:
-            elder = None if queue.takes_trains else self._queue_of(queue.vni, takes_trains=True)
-            yield IntakeSource(queue.socket, queue.vni, elder.socket if elder else None)
+            other = None if queue.takes_trains or queue.vni is None else trains.get(queue.vni)
+            yield IntakeSource(queue.socket, queue.vni, other)
 
     def deployment_at(self, descriptor: int) -> str:
         """Returns a socket's deployment. The socket that takes all other VNIs has none."""
@@ -217,8 +216,8 @@ class Intake:
         self._post_note()
         return [queue.socket for queue in sorted(left, key=lambda queue: not queue.takes_trains)]
 
-    def follow_rates(self, pps_by_vni: Mapping[int, float]) -> list[socket.socket]:
-        """Chooses the ports that take trains. Returns the sockets that they have just left, to be emptied."""
+    def follow_rates(self, pps_by_vni: Mapping[int, float]) -> None:
+        """Chooses the ports that take trains. The datapath must be told of the `sources` before it reads."""
         if self._guarded and self._guarded.has_ended():
             self._guarded.close()
             self._guarded = None
@@ -230,10 +229,10 @@ class Intake:
             and self._queue_of(vni, takes_trains=False)
         }
         if not self._guarded:
-            return self._start_trains(busy) if busy and self._may_take_trains() else []
-        if self._train_vnis and (not busy or busy - self._train_vnis):
+            if busy and self._may_take_trains():
+                self._start_trains(busy)
+        elif self._train_vnis and (not busy or busy - self._train_vnis):
             self._stop_trains()  # A guard watches one set of sockets. The next call asks for another.
-        return []
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Applies the rules to every socket, and to sockets that are added later."""
@@ -288,22 +287,21 @@ class Intake:
         senders = {senders_of(vni, self._sender_rules) for vni in self._deployments}
         return buffer_bytes >= SMALLEST_BUFFER_BYTES and len(senders) <= 1
 
-    def _start_trains(self, vnis: set[int]) -> list[socket.socket]:
+    def _start_trains(self, vnis: set[int]) -> None:
         if self._machine is None:
-            return []
+            return
         queues = [
             self._queue_of(vni, takes_trains=True) or self._assign_queue(vni, takes_trains=True)
             for vni in vnis
         ]
         if any(fullness(queue.socket) for queue in queues):
-            return []  # New trains would be read ahead of the datagrams that came between.
+            return  # New trains would be read ahead of the datagrams that came between.
         try:
             self._guarded = Guarded(self._machine, [queue.socket for queue in queues], self._program())
         except OSError:
-            return []
+            return
         self._train_vnis = vnis
         self._attach_program()
-        return [queue.socket for queue in self._queues if queue.vni in vnis and not queue.takes_trains]
 
     def _stop_trains(self) -> None:
         self._train_vnis = set()

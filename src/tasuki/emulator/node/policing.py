@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from tasuki.emulator.datapath import Rate, TrafficClass
 from tasuki.forwarding import NodeRoutes
+from tasuki.forwarding.node import PortDemand
 
 STEP_S = 0.1
 """A limit is lowered or raised once in this time."""
@@ -172,12 +173,9 @@ class Policer:
         return flood_bytes_per_s > 0 and (is_fast_enough or within.has_shed)
 
 
-def policer_of(routes: NodeRoutes, vni: int) -> Policer:
-    """Returns a policer with no limits, for the demand from the port that has this VNI."""
-    number = next(port.port for port in routes.ports if port.vni == vni)
-    rows = [row for row in routes.demand if row.from_port == number]
-    pps = sum(row.pps for row in rows)
-    bytes_per_s = sum(row.pps * row.packet_bytes for row in rows)
+def policer_of(routes: NodeRoutes, demand: PortDemand) -> Policer:
+    """Returns a policer with no limits, for a port of these routes."""
+    pps, bytes_per_s = demand.pps, demand.bytes_per_s
     least_packets = _SMALLEST_BURST_PACKETS if pps else 0
     packets = Rate(pps * _DEMAND_SLACK, max(pps * _DEMAND_BURST_S, least_packets))
     burst_bytes = max(bytes_per_s * _DEMAND_BURST_S, least_packets * routes.tenant_mtu_bytes)

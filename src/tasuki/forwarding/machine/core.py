@@ -9,7 +9,7 @@ The class is built in layers, each of which uses only those before it: `inspecti
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, cast
 
@@ -64,7 +64,7 @@ class NodeMachine(Reception):
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
         fast_path: FastPath | None = None,
         outboxes: Outboxes | None = None,
-        empty_sockets: Callable[[], bool] = lambda: True,
+        empty_sockets: Callable[[Container[int]], bool] = lambda _: True,
         log: WriteAheadLog = NO_LOG,
         lease_clock: Callable[[], float] | None = None,
         is_out_of_time: Callable[[], bool] = lambda: False,
@@ -72,7 +72,7 @@ class NodeMachine(Reception):
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now. `empty_sockets` gives the loop
-        all the datagrams that hosts have sent so far, and says whether it could. Whoever gives it `outboxes`
+        all that hosts have sent so far on some VNIs, and says whether it could. Whoever gives it `outboxes`
         sends what is in them, and calls `note_sent` instead of `take`. With a `lease_clock`, a rack's packets
         wait for leases. It must be the loop's clock, and go on while the process is paused. Once the
         caller's turn `is_out_of_time`, work that can wait is left for `next_turn`.

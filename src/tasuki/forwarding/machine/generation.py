@@ -58,6 +58,7 @@ class NodeGeneration:
         self.routes = routes
         self.number = routes.generation
         self.ports = {port.port: port for port in routes.ports}
+        self.demand_by_vni = routes.demand_by_vni()
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
         self.runners: dict[int, SegmentRunner] = {}
         self.digests: dict[int, Sequence[Digests]] = {}
@@ -94,8 +95,8 @@ class NodeGeneration:
         self.net_sent: Counter[str] = Counter()
         self.received: Counter[str] = Counter()
         self.buffered: set[tuple[int, int]] = set()
-        streams = (vertex for vertex in self.vertices if vertex.entry.watched)
-        self._stream_neighbours = frozenset(each for vertex in streams for each in vertex.neighbours())
+        self.streams = [vertex for vertex in self.vertices if vertex.entry.watched]
+        self._stream_neighbours = frozenset(each for vertex in self.streams for each in vertex.neighbours())
         self._has_turns = any(entry.turn for entry in routes.entries)
         self._faultless = Progress(Phase.INSTALLED)
 
@@ -165,6 +166,17 @@ class NodeGeneration:
 
     def tag_of(self, hop: NextHop) -> int:
         return self.routes.first_tags[hop.node] + hop.entry
+
+    def dismantle(self) -> None:
+        """Its parts point back at it, and would keep the segments' banks until a collection."""
+        self.runners.clear()
+        self.digests.clear()
+        for vertex in self.vertices:
+            vertex.gate = None
+        for group in self.groups.all:
+            group.users.clear()
+        for entries in (self.vertices, self.streams, self.senders):
+            entries.clear()
 
     def is_live(self, hop: NextHop) -> bool:
         """Whether packets may be sent to a hop now."""

@@ -8,7 +8,7 @@ from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.registers import NodeRegisters, RegisterCopies, TrackedCells
 from tasuki.forwarding.machine.registers.log import Checkpoint, Record
 from tasuki.forwarding.machine.traffic import NodeTraffic
-from tasuki.forwarding.node import NodeRoutes, Progress
+from tasuki.forwarding.node import NodeRoutes, PortDemand, Progress
 from tasuki.forwarding.packets import SegmentRunner
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Holding, Stamp
@@ -100,6 +100,9 @@ class Inspection:
             for port in generation.routes.ports
             if port.endpoint == self._name and not port.is_cpu
         }
+
+    def demand_of(self, generation: int, vni: int) -> PortDemand:
+        return self._generations[generation].demand_by_vni[vni]
 
     def routes_of(self, deployment: str) -> list[NodeRoutes]:
         return [generation.routes for generation in self._generations_of(deployment)]

@@ -1,7 +1,7 @@
 """Installs, commits, leaves and removes a node's generations."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any
 
 from tasuki.errors import InputError
@@ -40,7 +40,7 @@ class Lifecycle(Sessions):
         registers: NodeRegisters,
         segments: Callable[[Binding, Mapping[str, Any]], SegmentRunner],
         digests: Callable[[Binding], Iterable[Digests]],
-        empty_sockets: Callable[[], bool],
+        empty_sockets: Callable[[Container[int]], bool],
         lease_clock: Callable[[], float] | None,
         *,
         has_a_fast_path: bool,
@@ -145,14 +145,7 @@ class Lifecycle(Sessions):
                 self._hang_up(neighbour)
         if generation.admitted and self._name not in self._traffic.links.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
-        generation.runners.clear()
-        generation.digests.clear()
-        # Vertices, groups and gates point back at their owners, and would keep the banks until a collection.
-        for vertex in generation.vertices:
-            vertex.gate = None
-        generation.vertices.clear()
-        generation.groups.clear()
-        generation.senders.clear()
+        generation.dismantle()
         self._note_change()
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
@@ -290,7 +283,7 @@ class Lifecycle(Sessions):
         """Gives up what has come on VNIs that have changed hands. `transfers` has each change's number."""
         ports = self._traffic.ports
         if unheard := {vni for vni, number in transfers.items() if number > ports.last_transfer}:
-            if self._empty_sockets():  # Otherwise whoever reads them next must hear of the transfers.
+            if self._empty_sockets(unheard):  # Otherwise whoever reads them next must hear of the transfers.
                 ports.last_transfer = max(transfers.values())
             ports.give_up(unheard)
             self._note_change()

@@ -12,7 +12,7 @@ from itertools import chain
 from typing import TYPE_CHECKING
 
 from tasuki.forwarding.entries import TO_STANDBY, NextHop, Run
-from tasuki.forwarding.packets import GroupExit
+from tasuki.forwarding.packets import SharedExit
 from tasuki.p4 import PASS_PORT
 
 if TYPE_CHECKING:
@@ -51,7 +51,7 @@ class NextHopGroup:
         self.generation, self.index, self.number, self.hops = generation, index, number, hops
         self.users: list[Vertex] = []
         self.hop_in_use: NextHop | None = None
-        self.exit: GroupExit | None = None  # Of a group to a port: see `GroupTable.unrouted_of`.
+        self.exit: SharedExit | None = None  # Of a group to a port: see `GroupTable.unrouted_of`.
         self.is_ordered = self.waits = self.is_displaced = self.is_vacated = self.is_held_back = False
 
     @property
@@ -200,10 +200,6 @@ class GroupTable:
             self.by_hop.setdefault(hop, []).append(group)
         return group
 
-    def clear(self) -> None:
-        for group in self.all:
-            group.users.clear()
-
     def with_hop(self, hop: NextHop) -> list[NextHopGroup]:
         return self.by_hop.get(hop, [])
 
@@ -228,7 +224,7 @@ class GroupTable:
         """Returns an entry's groups to ports that have changed since their `exit` was set."""
         return self._unrouted.intersection(vertex.port_groups) if self._unrouted else set()
 
-    def set_exit(self, group: NextHopGroup, exit_: GroupExit | None) -> None:
+    def set_exit(self, group: NextHopGroup, exit_: SharedExit) -> None:
         group.exit = exit_
         self._unrouted.discard(group)
 

@@ -28,7 +28,7 @@ def is_cut_off(standby: Vertex, traffic: NodeTraffic) -> bool:
     """Says whether a standby needs a vote to run, and each stream that may bring one is silent."""
     if standby.duty is not Duty.HOLD or standby.gate is None:
         return False
-    streams = [each for each in standby.generation.vertices if _joins_the_holders_of(standby, each)]
+    streams = [each for each in standby.generation.streams if _joins_the_holders_of(standby, each)]
     return bool(streams) and all(_is_silent(each, traffic) for each in streams)
 
 

@@ -125,6 +125,7 @@ class Vertex:
 
     __slots__ = (
         "_edges_out",
+        "_hop_by_node",
         "_hops",
         "arrivals",
         "buffered",
@@ -190,6 +191,7 @@ class Vertex:
         self.port_groups: tuple[NextHopGroup, ...] = ()
         self._hops: tuple[NextHop, ...] | None = None
         self._edges_out: Counter[str] | None = None
+        self._hop_by_node: dict[str, NextHop] | None = None
         self.buffered: set[int] = set()
         self.runner: SegmentRunner | None = None
         self.holder = NO_TAG
@@ -364,10 +366,10 @@ class Vertex:
 
     def ways_to_switches(self, endpoints: Container[str]) -> list[NextHop]:
         """One live hop for each switch that it may send to."""
-        by_node = dict(zip(map(_node_of, self.hops()), self.hops(), strict=True))
-        return [
-            hop for node, hop in by_node.items() if node not in endpoints and self.generation.is_live(hop)
-        ]
+        if self._hop_by_node is None:
+            self._hop_by_node = dict(zip(map(_node_of, self.hops()), self.hops(), strict=True))
+        hops = self._hop_by_node.values()
+        return [hop for hop in hops if hop.node not in endpoints and self.generation.is_live(hop)]
 
     @property
     def has_no_way_on(self) -> bool:

@@ -8,7 +8,7 @@ import sys
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, SOL_SOCKET, fromfd
+from socket import AF_INET, CMSG_SPACE, MSG_PEEK, SOCK_DGRAM, SOL_SOCKET, fromfd
 
 from tasuki.emulator.datapath.interface import TrafficClass, Upcall
 from tasuki.forwarding.flows import flow_hash
@@ -56,19 +56,20 @@ class Policer:
 class Intake:
     """A socket that hosts send to. `due_at` is when it is next read, if it is gathering a batch."""
 
-    def __init__(self, shared: Shared, socket: int, policers: Mapping[int, Policer]) -> None:
-        self._shared, self._socket, self._policers = shared, socket, policers
+    def __init__(
+        self, shared: Shared, socket: int, policers: Mapping[int, Policer], intakes: Mapping[int, "Intake"]
+    ) -> None:
+        self._shared, self._socket, self._policers, self._intakes = shared, socket, policers, intakes
         self._backlog = Backlog(shared, socket.to_bytes(4, sys.byteorder))
         self.phase_s = self.interval_s = 0.0
-        self.elder = -1
+        self.trains = -1
         self.due_at = math.inf
         shared.watch(socket, select.EPOLLIN, self.serve)
 
     def serve(self, _events: int = 0) -> None:
         """Reads it. If batches are wanted and it had anything, it is left alone until its next instant."""
         shared = self._shared
-        count = self.read(self.elder, _ENOUGH_DATAGRAMS) if self.elder >= 0 else 0
-        count += self.read(self._socket, _ENOUGH_DATAGRAMS - count)
+        count = self.read(_ENOUGH_DATAGRAMS)
         self._backlog.note(is_behind=count >= _ENOUGH_DATAGRAMS)
         interval_s = max(self.interval_s, self._spend_on_batch()) if 0 < count < _ENOUGH_DATAGRAMS else 0
         shared.epoll.modify(self._socket, 0 if interval_s else select.EPOLLIN)
@@ -89,10 +90,11 @@ class Intake:
             budget.shared[1] = now + budget.surge_s
         return budget.surge_interval_s
 
-    def read(self, socket: int, enough: int) -> int:
-        """Lets a socket's datagrams enter, and returns how many it had. It stops soon after `enough`."""
-        count = 0
-        while count < enough and (received := _receive(socket)):
+    def read(self, enough: int) -> int:
+        """Lets its port's datagrams enter, and returns how many they were. It stops soon after `enough`."""
+        pairs = ((each.trains, socket) for socket, each in self._intakes.items() if each.trains >= 0)
+        sockets, count = next((pair for pair in pairs if self._socket in pair), (self._socket,)), 0
+        while count < enough and (received := _receive(min(sockets, key=_next_stamp_s))):
             train, age_s = received
             self._shared.read_clock()
             count += len(train)
@@ -135,6 +137,16 @@ def _receive(descriptor: int) -> tuple[list[bytes], float] | None:
         else:
             size = int.from_bytes(value, sys.byteorder)
     return [data[at : at + size] for at in range(0, len(data) or 1, size)], age_s
+
+
+def _next_stamp_s(descriptor: int) -> float:
+    with fromfd(descriptor, AF_INET, SOCK_DGRAM) as sock:
+        try:
+            _, controls, _, _ = sock.recvmsg(0, CMSG_SPACE(4) + CMSG_SPACE(_STAMP.size), MSG_PEEK)
+        except OSError:
+            return math.inf
+    stamps = (_STAMP.unpack(value) for level, _, value in controls if level == SOL_SOCKET)
+    return sum(seconds + nanoseconds * 1e-9 for seconds, nanoseconds in stamps)
 
 
 def _send(socket: int, datagram: bytes) -> bool:

@@ -230,11 +230,12 @@ class PythonDatapath:
 
     # Hosts
 
-    def set_intake(self, socket: int, interval_s: float, phase_s: float, elder: int, /) -> None:
+    def set_intake(self, socket: int, interval_s: float, phase_s: float, trains: int, /) -> None:
         if socket not in self._intakes:
-            self._intakes[socket] = Intake(self._shared, socket, self._policers)
+            self._intakes[socket] = Intake(self._shared, socket, self._policers, self._intakes)
         intake = self._intakes[socket]
-        intake.interval_s, intake.phase_s, intake.elder = interval_s, phase_s, elder
+        intake.interval_s, intake.phase_s = interval_s, phase_s
+        intake.trains = trains
 
     def set_batch_budget(self, budget: BatchBudget, /) -> None:
         self._shared.batch_budget = budget
@@ -244,7 +245,7 @@ class PythonDatapath:
             self._shared.epoll.unregister(socket)
 
     def empty_intake(self, socket: int, /) -> None:
-        self._intakes[socket].read(socket, _FULLEST_SOCKET_DATAGRAMS)
+        self._intakes[socket].read(_FULLEST_SOCKET_DATAGRAMS)
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
         rates = (packets, bytes_, within, beyond)

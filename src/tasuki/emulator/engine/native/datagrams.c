@@ -4,6 +4,7 @@
  * UDP_GRO. On a wire, and to any other receiver, they are ordinary datagrams.
  */
 #include "records.h"
+#include <math.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -53,6 +54,20 @@ size_t read_datagrams(int socket, DatagramSlots *slots, size_t enough, DatagramH
             count += split_train(&messages[i], handle, context);
     }
     return count;
+}
+
+static void note_stamp(void *noted_s, Frame Py_UNUSED(datagram), double stamp_s) {
+    *(double *)noted_s = stamp_s;
+}
+
+double next_stamp_s(int socket) {
+    Control control;
+    struct mmsghdr message = {.msg_hdr = {.msg_iov = &(struct iovec){"", 0}, .msg_iovlen = 1,
+                                          .msg_control = &control, .msg_controllen = sizeof control}};
+    double stamp_s = INFINITY;
+    if (recvmsg(socket, &message.msg_hdr, MSG_PEEK | MSG_DONTWAIT) >= 0)
+        split_train(&message, note_stamp, &stamp_s);
+    return stamp_s;
 }
 
 /* Sends `count` datagrams of one size, each two parts. Returns how many of them could not be sent. */

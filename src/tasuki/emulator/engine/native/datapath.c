@@ -6,6 +6,12 @@
 
 enum { EVENTS_AT_ONCE = 64, STACK_BYTES = 2 << 20, MOST_QUIET_UPCALL_BYTES = 256 << 10 };
 
+/* The outlets that wait for Python are full at this size. A packet counts for more than its bytes, since it may be the
+ * only one of its group, and Python's work goes by the group. */
+enum { FULL_OUTLETS_BYTES = 32 << 20, PACKET_COST_BYTES = 512 };
+/* The ports that are ready share this many datagrams a round, so that many floods make no longer a round than a few. */
+enum { ROUND_DATAGRAMS = 8 * ENOUGH_DATAGRAMS };
+
 /* How long a socket must have had more than one read could take, and how often Python is then told. */
 static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.08;
 
@@ -69,17 +75,23 @@ static bool has_packets_for_pythons_gates(Datapath *self) {
 
 static void empty_outlets(Datapath *self) {
     Loop *loop = self->loop;
+    size_t left_bytes = 0;
     loop_fail_over(loop, self->dead_links);
     for (size_t place = loop->outlet_count; place-- > 0;) {
         Outlet *outlet = &loop->outlets[place];
         Link *link = find_link(self, outlet->number);
         if (link)
             send_outlet(self, link, outlet);
-        if (link || deliver(self, outlet))
+        if (link || deliver(self, outlet)) {
             loop_clear_outlet(loop, outlet);
-        else if (!may_wait(outlet))
-            self->wants_python = true;
+            continue;
+        }
+        self->wants_python |= !may_wait(outlet);
+        if (outlet->number < GATE_OUTLETS || !is_offloaded(self, outlet->number - GATE_OUTLETS))
+            left_bytes += outlet->records.used + outlet->origins.used / sizeof(Origin) * PACKET_COST_BYTES;
     }
+    self->are_outlets_full = left_bytes >= FULL_OUTLETS_BYTES;
+    self->wants_python |= self->are_outlets_full;
 }
 
 void shrink_if_idle(Datapath *self) {
@@ -98,6 +110,7 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
         self->loop->excess_s = 0;
     loop_begin_turn(self->loop);
     self->loop->is_behind = false;
+    self->enough_datagrams = Py_MIN(ROUND_DATAGRAMS / Py_MAX(count, 1), ENOUGH_DATAGRAMS);
     for (int i = 0; i < count; i++)
         serve_event(self, events[i]);
     FOR_EACH(Intake, intake, self->intakes)
@@ -175,6 +188,12 @@ void give_lock(Datapath *self) {
         eventfd_write(self->doorbell, 1);
 }
 
+void let_thread_go_on(Datapath *self) {
+    if (self->awaits_python)
+        sem_post(&self->python_has_looked);
+    self->awaits_python = false;
+}
+
 static void *run_thread(void *datapath) {
     Datapath *self = datapath;
     pthread_setname_np(pthread_self(), "datapath");
@@ -190,7 +209,10 @@ static void *run_thread(void *datapath) {
         if (!(stopping = self->stopping))
             serve_round(self, events, count);
         follow_cpu_use(self->now);
+        bool awaits_python = self->awaits_python = self->are_outlets_full && !stopping;
         give_lock(self);
+        if (awaits_python)
+            sem_wait(&self->python_has_looked);
     }
     return NULL;
 }

@@ -21,6 +21,7 @@
 #include "shared_rings.h"
 #include <math.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <sys/epoll.h>
 
 /* The kinds of upcall. The first two are also bits of `activity`. */
@@ -32,6 +33,7 @@ enum { GATED = 4, DROPPED = 8 }; /* More bits of `wake_on`. */
 /* As in tasuki.emulator.datapath.frames. */
 enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME, LEASE_FRAME, IN_RING_FRAME };
 enum { FRAME_HEADER_BYTES = 5 };
+enum { ENOUGH_DATAGRAMS = 2048 };
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
@@ -73,7 +75,8 @@ typedef struct {
 } Link;
 
 typedef struct {
-    int socket, elder;
+    int socket, trains; /* `trains` is the socket in which the same port takes trains, or -1. */
+    Buffer kept;        /* datagrams that have been read, and must wait for older ones in `trains` */
     double interval_s, phase_s, due_at; /* `due_at` is 0 unless it is gathering a batch. */
     double behind_since, overloaded_at;
     bool is_stopped;
@@ -103,8 +106,11 @@ typedef struct {
     Loop *loop;
     pthread_t thread;
     pthread_mutex_t gate, lock;
+    sem_t python_has_looked;
     int epoll, timer, doorbell;
     bool running, stopping, shares_rings, wants_python, rang, has_blocked_links;
+    bool are_outlets_full, awaits_python; /* The thread then reads no more until Python has had a turn. */
+    size_t enough_datagrams; /* for one port in this round */
     unsigned activity, wake_on;
     double fence_s, now, busy_at, shrink_at, trim_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
     size_t untaken;     /* the sum of the links' */
@@ -150,6 +156,7 @@ bool start_thread(Datapath *);
 void take_lock(Datapath *);
 bool try_lock(Datapath *);
 void give_lock(Datapath *);
+void let_thread_go_on(Datapath *);
 void serve_what_is_ready(Datapath *);
 void shrink_if_idle(Datapath *);
 void read_clock(Datapath *);
@@ -231,7 +238,8 @@ double leases_due_at(Datapath *);
 void write_ahead(Datapath *);
 
 /* hosts.c */
-size_t read_hosts(Datapath *, int socket, size_t enough);
+void police_kept(Datapath *, Intake *plain);
+void empty_socket(Datapath *, int socket);
 void serve_intake(Datapath *, Intake *);
 Policer *find_policer(Datapath *, u32 vni);
 bool deliver(Datapath *, Outlet *);

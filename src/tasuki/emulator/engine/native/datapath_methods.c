@@ -1,8 +1,6 @@
 /* What Python sees of the datapath. tasuki.emulator.datapath.interface describes it. */
 #include "datapath.h"
 
-enum { FULLEST_SOCKET_DATAGRAMS = 1 << 18 };
-
 static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
     Loop *loop;
     double fence_s;
@@ -21,6 +19,7 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
     self->timer_at = self->shrink_at = self->trim_at = self->watch_at = self->silence_at = self->renew_at = INFINITY;
     pthread_mutex_init(&self->gate, NULL);
     pthread_mutex_init(&self->lock, NULL);
+    sem_init(&self->python_has_looked, 0, 0);
     if (!(loop->in_thread = start_thread(self))) {
         PyErr_SetFromErrno(PyExc_OSError);
         Py_CLEAR(self);
@@ -47,6 +46,7 @@ static PyObject *unlock(Datapath *self, PyObject *arguments) {
     if (!loop_is_ours(self->loop) || !PyArg_ParseTuple(arguments, "I", &self->wake_on))
         return NULL;
     self->loop->in_thread = true;
+    let_thread_go_on(self);
     give_lock(self);
     Py_RETURN_NONE;
 }
@@ -61,6 +61,7 @@ static PyObject *stop(Datapath *self, PyObject *Py_UNUSED(nothing)) {
     Py_BEGIN_ALLOW_THREADS
     take_lock(self);
     self->stopping = true;
+    let_thread_go_on(self);
     read_clock(self);
     give_lock(self);
     pthread_join(self->thread, NULL);
@@ -76,6 +77,8 @@ static void datapath_dealloc(Datapath *self) {
     Py_XDECREF(stop(self, NULL));
     FOR_EACH(Link, link, self->links)
         close_session(self, link);
+    FOR_EACH(Intake, intake, self->intakes)
+        release(&intake->kept);
     free_outboxes(self);
     Buffer *buffers[] = {&self->gathered, &self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
                          &self->deliveries, &self->dead_links, &self->links_ahead};
@@ -217,12 +220,14 @@ static PyObject *probe_link(Datapath *self, PyObject *arguments) {
 
 static PyObject *set_intake(Datapath *self, PyObject *arguments) {
     Intake wanted = {0};
-    PARSE("iddi", &wanted.socket, &wanted.interval_s, &wanted.phase_s, &wanted.elder);
+    PARSE("iddi", &wanted.socket, &wanted.interval_s, &wanted.phase_s, &wanted.trains);
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->socket == wanted.socket) {
             intake->interval_s = wanted.interval_s;
             intake->phase_s = wanted.phase_s;
-            intake->elder = wanted.elder;
+            intake->trains = wanted.trains;
+            if (intake->kept.used)
+                police_kept(self, intake);
             Py_RETURN_NONE;
         }
     watch_socket(self, EPOLL_CTL_ADD, wanted.socket, EPOLLIN, OF_INTAKE, self->intakes.used / sizeof wanted, 0);
@@ -233,7 +238,7 @@ static PyObject *set_intake(Datapath *self, PyObject *arguments) {
 static PyObject *empty_intake(Datapath *self, PyObject *arguments) {
     int socket;
     PARSE("i", &socket);
-    read_hosts(self, socket, FULLEST_SOCKET_DATAGRAMS);
+    empty_socket(self, socket);
     Py_RETURN_NONE;
 }
 

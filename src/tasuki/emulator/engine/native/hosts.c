@@ -1,7 +1,8 @@
 /* Datagrams from and to hosts: batching and policing. */
 #include "datapath.h"
+#include "hangs.h"
 
-enum { ENOUGH_DATAGRAMS = 2048 };
+enum { FULLEST_SOCKET_DATAGRAMS = 1 << 18 };
 
 Policer *find_policer(Datapath *self, u32 vni) {
     if (self->last_policer && self->last_policer->vni == vni)
@@ -74,16 +75,89 @@ PyObject *shed_lane(Datapath *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-size_t read_hosts(Datapath *self, int socket, size_t enough) {
+/* Reading a port in order.
+ *
+ * A port turns to trains while its plain socket has a backlog, and the train guard turns it back at any moment. So the
+ * plain socket may have datagrams from both before and after those of the other. The kernel's stamps tell which. */
+
+typedef struct {
+    Datapath *datapath;
+    Intake *plain;
+    double trains_came_s; /* NAN until the first datagram is handled, so that it is found out after the read */
+} Merge;
+
+static void police_or_keep(void *context, Frame datagram, double stamp_s) {
+    Merge *merge = context;
+    Buffer *kept = &merge->plain->kept;
+    if (isnan(merge->trains_came_s))
+        merge->trains_came_s = next_stamp_s(merge->plain->trains);
+    if (!kept->used && stamp_s < merge->trains_came_s)
+        return police(merge->datapath, datagram, stamp_s);
+    append(kept, &stamp_s, sizeof stamp_s);
+    append_record(kept, 0, datagram);
+}
+
+/* Lets the kept datagrams enter, unless older trains are left. */
+void police_kept(Datapath *self, Intake *plain) {
+    Frame rest = contents(plain->kept), datagram;
+    double stamp_s;
+    memcpy(&stamp_s, rest.bytes, sizeof stamp_s);
+    if (next_stamp_s(plain->trains) <= stamp_s)
+        return;
+    for (u16 tag; rest.length;) {
+        memcpy(&stamp_s, rest.bytes, sizeof stamp_s);
+        rest = from(rest, sizeof stamp_s);
+        if (next_record(&rest, &tag, &datagram))
+            police(self, datagram, stamp_s);
+    }
+    release(&plain->kept);
+}
+
+static size_t read_both(Datapath *self, Intake *plain, size_t enough) {
+    size_t count = 0;
+    while (count < enough) {
+        if (!plain->kept.used) {
+            size_t more = read_datagrams(plain->socket, self->slots, 1, police_or_keep, &(Merge){self, plain, NAN});
+            count += more;
+            if (more >= DATAGRAMS_AT_ONCE && !plain->kept.used)
+                continue;
+        }
+        const bool has_kept = plain->kept.used;
+        count += read_datagrams(plain->trains, self->slots, count < enough ? enough - count : 1, police, self);
+        if (!has_kept)
+            break;
+        police_kept(self, plain);
+    }
+    return count;
+}
+
+/* Reads a socket, together with the other socket of its port. Returns how many datagrams it read. */
+static size_t read_port(Datapath *self, int socket, size_t enough) {
     if (!self->slots)
         self->slots = resized(NULL, sizeof *self->slots);
     struct timespec wall;
     read_clock(self);
     clock_gettime(CLOCK_REALTIME, &wall);
     self->wall_clock_ahead_s = wall.tv_sec + wall.tv_nsec * 1e-9 - self->now;
-    size_t count = read_datagrams(socket, self->slots, enough, police, self);
+    Intake *plain = NULL;
+    FOR_EACH(Intake, intake, self->intakes)
+        if (intake->trains >= 0 && (intake->socket == socket || intake->trains == socket))
+            plain = intake;
+    size_t count = plain ? read_both(self, plain, enough) : read_datagrams(socket, self->slots, enough, police, self);
     self->activity |= count ? MOVED : 0;
     return count;
+}
+
+/* What hosts send meanwhile is left, or a flood would keep this going. */
+void empty_socket(Datapath *self, int socket) {
+    struct timespec wall;
+    clock_gettime(CLOCK_REALTIME, &wall);
+    const double began_s = wall.tv_sec + wall.tv_nsec * 1e-9;
+    size_t count = 0, more;
+    do {
+        count += more = read_port(self, socket, ENOUGH_DATAGRAMS);
+        ticks_without_progress = 0;
+    } while (more >= ENOUGH_DATAGRAMS && count < 2 * FULLEST_SOCKET_DATAGRAMS && next_stamp_s(socket) <= began_s);
 }
 
 /* All endpoints of a machine write this. An update that is lost only lets one more batch through. */
@@ -121,12 +195,10 @@ PyObject *set_batch_budget(Datapath *self, PyObject *arguments) {
 void serve_intake(Datapath *self, Intake *intake) {
     if (intake->is_stopped) /* Its event may be from before that. */
         return;
-    size_t count = intake->elder < 0 ? 0 : read_hosts(self, intake->elder, ENOUGH_DATAGRAMS);
-    if (count < ENOUGH_DATAGRAMS)
-        count += read_hosts(self, intake->socket, ENOUGH_DATAGRAMS - count);
+    const size_t enough = self->enough_datagrams, count = read_port(self, intake->socket, enough);
     Frame source = {(u8 *)&intake->socket, sizeof intake->socket};
-    note_backlog(self, &intake->behind_since, &intake->overloaded_at, count >= ENOUGH_DATAGRAMS, source);
-    bool has_caught_up = count && count < ENOUGH_DATAGRAMS;
+    note_backlog(self, &intake->behind_since, &intake->overloaded_at, count >= enough, source);
+    bool has_caught_up = count && count < enough;
     double interval_s = has_caught_up ? fmax(intake->interval_s, spend_on_batch(&self->batch_budget, self->now)) : 0;
     bool gathers = interval_s > 0;
     if (gathers != (intake->due_at != 0))

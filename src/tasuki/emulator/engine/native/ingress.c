@@ -210,7 +210,9 @@ bool loop_enter(Loop *self, Frame datagram, u16 excess, bool may_shed) {
         return enter_lane(self, rule, frame, excess, may_shed);
     if (rule) {
         count_entry(self, rule);
-        put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
+        count(self, rule, TOO_BIG);
+        if (outlet_of(self, &rule->too_big)->records.used < COPIED_BYTES)
+            put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
     } else if (is_vxlan && self->stray_room_bytes > 0) {
         self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
         add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), excess, datagram, (Origin){0});

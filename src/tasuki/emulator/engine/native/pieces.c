@@ -1,7 +1,7 @@
 /* Work on batches that wait outside the loop. The twins are methods of PacketLoop. */
 #include "marks.h"
 
-enum { REMEMBERED_PLACES = 1 << 10 };
+enum { BUCKETS_OF_PLACES = 1 << 10 };
 
 static bool next_origin(Frame *rest, Origin *origin) {
     if (rest->length < sizeof *origin)
@@ -16,18 +16,18 @@ static PyObject *batch_of(Buffer *records, Buffer *origins) {
     return Py_BuildValue("NN", first, second);
 }
 
-/* Returns the number of the piece that a place's next record joins. `hint` is where its newest may be, from 1. */
-static size_t open_piece(Buffer *pieces, u32 place, size_t fullest_bytes, size_t *hint) {
+/* Returns the number of the piece that a place's next record joins. `bucket` has the newest piece of the places
+ * that hash alike, from 1. */
+static size_t open_piece(Buffer *pieces, u32 place, size_t fullest_bytes, size_t *bucket) {
     Piece *all = (Piece *)pieces->bytes;
-    size_t count = pieces->used / sizeof(Piece), number = *hint;
-    if (number && all[number - 1].place != place)
-        for (number = count; number && all[number - 1].place != place;)
-            number--;
+    size_t number = *bucket;
+    while (number && all[number - 1].place != place)
+        number = all[number - 1].earlier;
     if (!number || all[number - 1].records.room > fullest_bytes) {
-        append(pieces, &(Piece){.place = place}, sizeof(Piece));
-        number = count + 1;
+        append(pieces, &(Piece){.place = place, .earlier = *bucket}, sizeof(Piece));
+        number = *bucket = pieces->used / sizeof(Piece);
     }
-    return (*hint = number) - 1;
+    return number - 1;
 }
 
 /* Makes a piece's bytes objects, at the sizes in its buffers' `room`, and points the buffers into them. */
@@ -49,14 +49,14 @@ static inline void fill(Buffer *self, const void *bytes, size_t length) {
 /* It measures first, so that each packet is copied once. A node that is behind passes all its packets through this. */
 Division measure_pieces(Frame records, Frame origins, size_t most_bytes) {
     Division division = {0};
-    size_t hints[REMEMBERED_PLACES] = {0};
+    size_t buckets[BUCKETS_OF_PLACES] = {0};
     Frame packet;
     Origin origin;
     for (u16 tag; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);) {
         size_t size = RECORD_HEADER_BYTES + packet.length;
         u32 place = (u32)origin.tag << 16 | origin.group;
-        size_t *hint = &hints[mix(0, place) % REMEMBERED_PLACES];
-        size_t number = open_piece(&division.pieces, place, most_bytes - Py_MIN(size, most_bytes), hint);
+        size_t *bucket = &buckets[mix(0, place) % BUCKETS_OF_PLACES];
+        size_t number = open_piece(&division.pieces, place, most_bytes - Py_MIN(size, most_bytes), bucket);
         ((Piece *)division.pieces.bytes)[number].records.room += size;
         ((Piece *)division.pieces.bytes)[number].origins.room += sizeof origin;
         append(&division.numbers, &number, sizeof number);

@@ -187,6 +187,8 @@ typedef struct {
 /* `stamp_s` is when it came, by the wall clock, or 0 if its socket does not say. */
 typedef void (*DatagramHandler)(void *context, Frame datagram, double stamp_s);
 size_t read_datagrams(int socket, DatagramSlots *, size_t enough, DatagramHandler, void *context);
+/* Returns the stamp of a socket's next datagram, or INFINITY if it has none. */
+double next_stamp_s(int socket);
 size_t write_datagrams(const int *sockets, size_t socket_count, Frame header, Frame records);
 PyObject *receive_datagrams(PyObject *module, PyObject *arguments);
 PyObject *send_datagrams(PyObject *module, PyObject *arguments);
@@ -194,7 +196,7 @@ PyObject *send_datagrams(PyObject *module, PyObject *arguments);
 /* pieces.c */
 /* `place` is its packets' tag, above their group. */
 typedef struct {
-    u32 place;
+    u32 place, earlier; /* the number, from 1, of the piece before it in its bucket */
     Buffer records, origins;
 } Piece;
 /* Each `Piece` of a batch, and for each packet the number of its piece. */

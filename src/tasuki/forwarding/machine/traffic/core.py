@@ -139,7 +139,6 @@ class NodeTraffic:
         elif vertex.duty is not Duty.RUN:
             self.groups.send(NoRoute(vertex, UNRUN), batch.pieces(self.loop))
         elif isinstance(vertex.entry.action, Ingress):
-            self.books.count_out(vertex.tag, "too_big", batch.packets)
             self.for_hosts.append(
                 TooBig(vertex.port, batch.records, vertex.generation.routes.tenant_mtu_bytes)
             )
@@ -152,7 +151,7 @@ class NodeTraffic:
         return Delivery(port, batch.records, routes.deployment, batch.packets)
 
     def _note_large_frames(self, outlet: int, batch: PacketBatch) -> None:
-        for piece in batch.pieces(self.loop):
+        for piece in batch.pieces(self.loop, LARGEST_PIECE_BYTES):
             if (vertex := self.vertices.get(piece.place[0])) is None:
                 continue
             if isinstance(action := vertex.entry.action, Ingress):

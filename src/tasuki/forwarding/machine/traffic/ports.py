@@ -13,6 +13,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, PacketBatch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
@@ -21,7 +22,6 @@ from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.traffic.strays import StrayAllowance, Strays
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.marks import NO_MARK
-from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_records, vxlan_header
 from tasuki.forwarding.room import TURN_BYTES
 
@@ -203,7 +203,7 @@ class RackPorts:
         self._sort_output()
         for vni, entrance in self._rules.entrances.items():
             if isinstance(vni, int) and entrance.has_input:
-                self._enter_strays_of(vni, entrance.generation.routes)
+                self._enter_strays_of(vni, entrance.generation)
         self._loop.keep_strays(self.strays.wanted_bytes)
         self._books.uncounted = True
         self._sort_output()
@@ -228,13 +228,13 @@ class RackPorts:
             self._books.count_outside(deployment, "entered", packets)
             self._books.count_outside(deployment, "no_path", packets)
 
-    def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
+    def _enter_strays_of(self, vni: int, generation: NodeGeneration) -> None:
         if not (lots := self.strays.take(vni)):
             return
-        allowance = StrayAllowance(routes, vni)
+        allowance = StrayAllowance(generation.demand_by_vni[vni])
         for lot in lots:
             if lot.is_barred:
-                self.count_strays(routes.deployment, lot.packets)
+                self.count_strays(generation.routes.deployment, lot.packets)
             else:
                 allowance.spend_on(lot.records)
                 self._loop.enter(lot.records)

@@ -22,6 +22,7 @@ from tasuki.forwarding.packets import (
     IngressRule,
     Loop,
     Rule,
+    SharedExit,
 )
 from tasuki.p4 import PASS_PORT, is_added
 
@@ -30,7 +31,7 @@ OWN_OUTLETS = TAGS
 HOST_OUTLETS = OWN_OUTLETS + TAGS
 """The one at `HOST_OUTLETS + tag` takes a `Deliver` entry's packets out of the fabric."""
 BACKLOG_OUTLET = HOST_OUTLETS + TAGS
-_exit_of = attrgetter("exit")
+_shared_exit = attrgetter("exit")
 
 
 class Rules:
@@ -124,6 +125,7 @@ class Rules:
             ordering=ordering,
             holder=vertex.holder,
             ways_out=self._ways_out(vertex) if vertex.is_last_segment else None,
+            shared_exits=self._exits_to_ports(vertex),
         )
 
     def _ways_out(self, last: Vertex) -> tuple[GroupExit, ...]:
@@ -133,17 +135,25 @@ class Rules:
 
     def _exits(self, vertex: Vertex) -> dict[int, GroupExit | None]:
         """A group's new packets queue behind any that it has buffered."""
+        return {
+            group.number: self._exit_of(vertex, group, is_behind=group.number in vertex.buffered)
+            for group in vertex.own_groups
+            if group.number != TO_STANDBY
+        }
+
+    def _exits_to_ports(self, vertex: Vertex) -> list[SharedExit]:
         table = vertex.generation.groups
         for group in table.unrouted_of(vertex):
-            table.set_exit(group, self._exit_of(vertex, group))
-        # An entry's `groups` begin with its `port_groups`.
-        exits = dict(zip(vertex.groups, map(_exit_of, vertex.port_groups), strict=False))
-        for number in vertex.buffered & exits.keys():
-            exits[number] = exits[number] and _through_gate(vertex, _to_buffer(vertex.groups[number]))
-        for group in vertex.own_groups:
-            if group.number != TO_STANDBY:
-                exits[group.number] = self._exit_of(vertex, group, is_behind=group.number in vertex.buffered)
-        return exits
+            table.set_exit(group, SharedExit.of(group.number, self._exit_of(vertex, group)))
+        exits = list(map(_shared_exit, vertex.port_groups))
+        if not vertex.buffered:
+            return exits
+        return [
+            SharedExit.of(each.group, self._exit_of(vertex, vertex.groups[each.group], is_behind=True))
+            if each.group in vertex.buffered
+            else each
+            for each in exits
+        ]
 
     def _exit_of(self, vertex: Vertex, group: NextHopGroup, *, is_behind: bool = False) -> GroupExit | None:
         if vertex.drops(group.number):

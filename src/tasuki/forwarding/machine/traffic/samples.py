@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.vertex import Vertex
-from tasuki.forwarding.packets import Loop, split_records
+from tasuki.forwarding.packets import SAMPLE_ARRIVAL, Loop, split_records
 from tasuki.forwarding.sampling import Sampler, SegmentRun
 
 
@@ -23,10 +23,17 @@ class TrafficSamples:
 
     def put(self, batch: PacketBatch) -> None:
         sampling = {deployment for deployment, sampler in self._samplers.items() if not sampler.is_full}
+        open_to_more = set(sampling)
         for tag, (kind, frame) in zip(batch.tags(), split_records(batch.records), strict=True):
             vertex = self._vertices.get(tag)
-            if vertex and (routes := vertex.generation.routes).deployment in sampling:
-                self._samplers[routes.deployment].note(routes.generation, vertex.entry, kind, frame)
+            if vertex and (routes := vertex.generation.routes).deployment in open_to_more:
+                sampler = self._samplers[routes.deployment]
+                if kind == SAMPLE_ARRIVAL and sampler.is_full:  # A packet that is begun keeps its outputs.
+                    open_to_more.remove(routes.deployment)
+                else:
+                    sampler.note(routes.generation, vertex.entry, kind, frame)
+            elif not open_to_more:
+                break
         for deployment in sampling:
             if self._samplers[deployment].is_full:
                 self._set_sampled(deployment, is_sampled=False)

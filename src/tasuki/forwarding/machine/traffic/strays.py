@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from itertools import chain
 
 from tasuki.forwarding.kept_counts import KeptCounts
-from tasuki.forwarding.node import NodeRoutes
+from tasuki.forwarding.node import PortDemand
 from tasuki.forwarding.packets import (
     RECORD_HEADER,
     STRAY_OVERHEAD_BYTES,
@@ -58,11 +58,8 @@ class StrayLot:
 class StrayAllowance:
     """What is left of the demand that a port had no chance to use. No policer has judged its strays."""
 
-    def __init__(self, routes: NodeRoutes, vni: int) -> None:
-        numbers = {port.port for port in routes.ports if port.vni == vni}
-        rows = [row for row in routes.demand if row.from_port in numbers]
-        self._packets = WITHIN_DEMAND_S * sum(row.pps for row in rows)
-        self._bytes = WITHIN_DEMAND_S * sum(row.pps * row.packet_bytes for row in rows)
+    def __init__(self, demand: PortDemand) -> None:
+        self._packets, self._bytes = WITHIN_DEMAND_S * demand.pps, WITHIN_DEMAND_S * demand.bytes_per_s
 
     def spend_on(self, records: bytearray) -> None:
         """Takes the mark of excess from as many of these records as it covers, and looks at no others."""
