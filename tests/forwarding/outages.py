@@ -105,14 +105,15 @@ class Outages(Scene):
             self.broken.add(promise)
 
     def step(self, sender, receiver):
-        if isinstance(self.queues[sender, receiver][0], PacketBatch):
+        self.judge(sender, receiver, self.queues[sender, receiver][0])
+        super().step(sender, receiver)
+
+    def judge(self, sender, receiver, item):
+        if isinstance(item, PacketBatch):
             self.carried.add((sender, receiver))
             generation = self.nodes[receiver]._generations.get(1)
             self._require(not (generation and generation.is_sealed), NOT_EMPTY)
-        self._require(
-            self.has_failed or not isinstance(self.queues[sender, receiver][0], Refuse), FALSE_ALARM
-        )
-        super().step(sender, receiver)
+        self._require(self.has_failed or not isinstance(item, Refuse), FALSE_ALARM)
 
     def progress_at(self, name):
         progress = self.nodes[name].progress().get(1)

@@ -1,8 +1,11 @@
 """A dropped packet is followed back, by digests, to the frame that entered."""
 
 from tasuki.forwarding.entries import RouteEntry, Run
-from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP
+from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP, record
 from tasuki.forwarding.sampling import FIRST_SEGMENT_BYTES, DroppedPacket, Sampler, dropped_packets
+from tests.forwarding.test_machine import Scene
+from tests.support.graphs import VNI, stateless
+from tests.support.network import datagram, frame
 
 FIRST, SECOND = RouteEntry(Run(0, in_port=7), {0: ()}, ()), RouteEntry(Run(1), {2: ()}, ())
 
@@ -34,3 +37,15 @@ def test_later_segments_go_on_sampling_after_the_first_is_full():
     packet = bytes(FIRST_SEGMENT_BYTES), SAMPLE_DROP, b""
     assert sampled(FIRST, packet).is_full
     assert not sampled(SECOND, packet).is_full
+
+
+def test_a_sample_ends_within_the_batch_that_fills_it():
+    scene, packets = Scene(stateless(1)), 20_000
+    scene.nodes["a"].sample("tenant", goes_on=True)
+    scene.nodes["west"].enter(record(0, datagram(VNI, frame(0, 0))) * packets)
+    scene.pump("west")
+    batch = b"".join(each.records for each in scene.queues["west", "a"])
+    scene.nodes["a"].receive_packets("west", batch)
+    runs = scene.nodes["a"].sample("tenant", goes_on=False)
+    assert 0 < len(runs) < packets / 2
+    assert all(run.outputs for run in runs)

@@ -69,7 +69,9 @@ class Graph:
         self.add(path[0], Export(registers, purpose), {0: (hop,)}, watched=True)
 
     def routes(self):
-        return {node: self._routes_of(node) for node in self._entries}
+        entries = {name: self._entries_of(name) for name in self._entries}
+        ordered = ordered_groups(entries, [0] if self._binding.registers else [])
+        return {node: self._routes_of(node, entries, ordered) for node in self._entries}
 
     def _entries_of(self, node):
         return tuple(
@@ -77,13 +79,11 @@ class Graph:
             for i, (action, groups, *flags) in enumerate(self._entries[node])
         )
 
-    def _routes_of(self, node):
-        entries = {name: self._entries_of(name) for name in self._entries}
+    def _routes_of(self, node, entries, ordered):
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)
         hosts = self._segment_hosts()
         bindings = dict.fromkeys({0, *self._last_segments}, self._binding)
-        ordered = ordered_groups(entries, [0] if self._binding.registers else [])
         return NodeRoutes(
             "tenant",
             self.generation,

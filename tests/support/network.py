@@ -262,8 +262,16 @@ class Network:
             return SigningSegment(binding, cells, last=binding in self._last_segments, digests=digests)
 
         return NodeMachine(
-            name, self.fabric, segments=segments, new_cells=DictCells, digests=lambda _: [digests]
+            name,
+            self.fabric,
+            segments=segments,
+            new_cells=DictCells,
+            digests=lambda _: [digests],
+            is_out_of_time=self.is_out_of_time,
         )
+
+    def is_out_of_time(self):
+        return False
 
 
 def unsent_packet_bytes(machine, neighbour):

@@ -6,6 +6,7 @@ The test keeps the lock and polls, so that the order of events is its own.
 import contextlib
 import select
 import socket
+import struct
 import time
 from collections import Counter
 from random import Random
@@ -15,11 +16,13 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.datapath import BatchBudget, Rate, Upcall, frames, native_datapath
 from tasuki.emulator.engine import Segment, connected_socket, listening_socket, send_datagrams
+from tasuki.emulator.node.intake import SO_TIMESTAMPNS
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.messages import Ping
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
+    NO_ROUTE_OUTLET,
     ORIGIN_BYTES,
     GroupExit,
     IngressRule,
@@ -324,15 +327,63 @@ def test_every_endpoint_of_a_machine_gathers_batches_once_they_have_spent_their_
         assert [len(bench.enter(bytes(60)) or bench.sent()) for _ in sent] == sent
 
 
-def test_an_elder_socket_is_emptied_first_and_its_trains_are_split(new_bench):
-    bench, early = new_bench(), [bytes([number]) * 60 for number in range(3)]
-    elder = bench.sockets.enter_context(listening_socket("127.0.0.1", 0))
-    with connected_socket(f"127.0.0.1:{elder.getsockname()[1]}") as host:
-        send_datagrams(host, vxlan_header(VNI), b"".join(record(0, body) for body in early))
-    select.select([elder], [], [], PATIENCE_S)
-    bench.datapath.set_intake(bench.intake.fileno(), 0, 0, elder.fileno())
-    bench.enter(b"late".ljust(60))
-    assert [body for _, body in bench.sent()] == [*early, b"late".ljust(60)]
+@pytest.mark.parametrize("counts", [(0, 3, 1), (3, 3, 3), (2100, 40, 40), (40, 2100, 40)], ids=str)
+def test_a_port_that_turns_to_trains_and_back_is_read_in_order_however_far_behind(new_bench, counts):
+    bench, sent, read = new_bench(), [], []
+    trains = bench.sockets.enter_context(listening_socket("127.0.0.1", 0))
+    to_trains = bench.sockets.enter_context(connected_socket(f"127.0.0.1:{trains.getsockname()[1]}"))
+    for sock, host in ((bench.intake, bench.host), (trains, to_trains)):
+        stamp_arrivals(sock, host)
+    bench.datapath.set_intake(bench.intake.fileno(), 0, 0, trains.fileno())
+    bench.datapath.set_intake(trains.fileno(), 0, 0, -1)
+    for host, count in zip((bench.host, to_trains, bench.host), counts, strict=True):
+        bodies = [number.to_bytes(14) for number in range(len(sent), len(sent) + count)]
+        send_datagrams(host, vxlan_header(VNI), b"".join(record(0, body) for body in bodies))
+        sent += bodies
+    while more := bench.sent():
+        read += [body for _, body in more]
+    assert read == sent
+
+
+def stamp_arrivals(sock, host):
+    """Linux begins a moment after it is first asked. Until then it stamps a datagram when that is read."""
+    sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+    while True:
+        host.send(b"")
+        select.select([sock], [], [], PATIENCE_S)
+        before_reading_ns = time.time_ns()
+        _, ((_, _, stamp),), _, _ = sock.recvmsg(1, 64)
+        seconds, nanoseconds = struct.unpack("ll", stamp)
+        if seconds * 10**9 + nanoseconds < before_reading_ns:
+            return
+
+
+def test_python_gets_a_flood_of_messages_in_parts_and_other_links_go_on_meanwhile(new_bench):
+    bench, flood = new_bench(), [number.to_bytes(2) for number in range(5000)]
+    bench.feed(b"".join(frame(frames.MESSAGE, body) for body in flood), BACKUP)
+    bench.feed(frame(frames.MESSAGE, b"commit") + packets(b"after"))
+    lists = [bench.upcalls()]
+    assert (Upcall.MESSAGE, IN, b"commit") in lists[0]
+    lists.append(bench.upcalls())
+    assert bench.sent() == [(NEXT_TAG, b"after")]
+    lists += iter(bench.upcalls, [])
+    assert [body for each in lists for _, link, body in each if link == BACKUP] == flood
+    assert max(map(len, lists)) < len(flood) / 2
+
+
+def test_the_thread_reads_no_more_while_python_has_yet_to_take_its_full_outlets(monkeypatch):
+    monkeypatch.setattr(far_end, "uses_rings", False)
+    with contextlib.closing(Bench(native_datapath)) as bench:
+        bench.loop.set_rule(TAG, Rule(frozenset({IN}), {0: GroupExit(NO_ROUTE_OUTLET, TAG)}))
+        bench.datapath.unlock(0)
+        sent, stream = 0, bytearray()
+        while sent < 400_000 and select.select([], [bench.far_ends[IN]], [], 0.3)[1]:
+            if not stream:
+                stream, sent = bytearray(packets(*[b""] * 1000)), sent + 1000
+            del stream[: bench.far_ends[IN].send(stream)]
+        bench.datapath.lock()
+        ((_, _, origins),) = bench.loop.take()
+        assert len(origins) // ORIGIN_BYTES < 140_000
 
 
 def test_only_a_backlog_that_stands_is_reported_as_overload(new_bench):

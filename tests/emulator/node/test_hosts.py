@@ -45,6 +45,17 @@ async def test_a_packet_too_big_is_counted_and_answered_to_its_sender(start_rig)
     assert rig.counts() == {"entered": 1, "too_big": 1}
 
 
+async def test_a_flood_of_frames_that_are_too_big_is_all_counted_and_only_some_reach_python(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    frame = bytes(ETHERNET / IP(src="10.0.0.1", dst="10.0.0.2") / TCP()).ljust(TENANT_MTU_BYTES + 1)
+    with rig.stopped("west"):
+        for _ in range(1000):
+            rig.send(frame)
+    await until(lambda: rig.counts() == {"entered": 1000, "too_big": 1000} and rig.received)
+    assert sum(rig.nodes["west"].slow_path_packets().values()) < 500
+
+
 @pytest.mark.parametrize("payload_bytes", [1, 2, 1500])
 def test_answers_have_the_checksums_that_scapy_computes(payload_bytes):
     four = bytes(ETHERNET / Dot1Q(vlan=9) / IP(src="10.0.0.1", dst="10.9.8.7") / UDP() / bytes(payload_bytes))

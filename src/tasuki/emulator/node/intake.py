@@ -54,7 +54,7 @@ TRAINS_FROM_PPS = 2000
 LONGEST_TRAIN = 128
 
 _VNI_OFFSET_BYTES = 4
-_SO_TIMESTAMPNS = 35  # Linux's, which the socket module lacks.
+SO_TIMESTAMPNS = 35  # Linux's, which the socket module lacks.
 
 
 @dataclass(slots=True)
@@ -323,7 +323,7 @@ class Intake:
         guard = partial(filter_senders, rules=self._sender_rules, default_senders=self._default_senders)
         host, port = self._address.host, self._address.port
         sock = listening_socket(host, port, trains=takes_trains, shared=True, guard=guard)
-        sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self._queues.append(_SocketQueue(sock, takes_trains))
         return self._queues[-1]
 
