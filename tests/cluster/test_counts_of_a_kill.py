@@ -5,7 +5,7 @@ from contextlib import ExitStack
 import pytest
 
 from tasuki.emulator.engine.datagrams import connected_socket
-from tasuki.system.shared_files import has_room_for_sparse_files
+from tasuki.system.shared_files import has_room_for_counts
 from tests.cluster.test_planned_stop import with_a_written_register
 from tests.cluster.test_register_logs import kill_everything
 from tests.p4runtime.test_counters import count, seen
@@ -16,7 +16,7 @@ from tests.support.p4runtime import frame
 from tests.support.waiting import eventually
 
 
-@pytest.mark.skipif(not has_room_for_sparse_files(), reason="/dev/shm is small")
+@pytest.mark.skipif(not has_room_for_counts(), reason="/dev/shm is small")
 def test_counters_and_packet_counts_outlast_their_nodes_and_the_supervisor(tmp_path):
     with ExitStack() as stack:
         with with_a_written_register(tmp_path) as (supervisor, rig):

@@ -44,11 +44,8 @@ class SharedFile:
         _remove(self.path)
 
 
-def has_room_for_sparse_files() -> bool:
-    """A process dies if it writes a new page of a mapped file, and finds the folder full.
-
-    Linux gives the folder half of the memory, but a container may have only 64 MiB.
-    """
+def has_room_for_counts() -> bool:
+    """Linux gives the folder half of the memory. A container may have only 64 MiB, which others need more."""
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return _FOLDER.is_dir() and shutil.disk_usage(_FOLDER).free >= memory_bytes // 4
 

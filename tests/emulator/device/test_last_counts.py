@@ -1,5 +1,6 @@
 """What a node's next process finds of its counts is what the node itself would have reported."""
 
+import errno
 import gc
 import os
 from random import Random
@@ -12,7 +13,7 @@ from tasuki.emulator.engine.kept_memory import KeptMemory, regions_in
 from tasuki.emulator.engine.memory import CounterArray
 from tasuki.forwarding.machine.traffic.strays import ANNOUNCED_RETRIES, Strays
 from tasuki.forwarding.packets import record, vxlan_header
-from tasuki.system.shared_files import SharedFile, has_room_for_sparse_files, sweep
+from tasuki.system.shared_files import SharedFile, has_room_for_counts, sweep
 
 
 class Holder:
@@ -115,7 +116,7 @@ def test_terminated_processes_pass_their_counts_on_until_one_has_had_a_config(tm
     assert lasting("fourth", tmp_path).inherited == ()
 
 
-needs_shared_memory = pytest.mark.skipif(not has_room_for_sparse_files(), reason="/dev/shm is small")
+needs_shared_memory = pytest.mark.skipif(not has_room_for_counts(), reason="/dev/shm is small")
 
 
 @needs_shared_memory
@@ -140,3 +141,25 @@ def test_no_file_stays_in_shared_memory(tmp_path, ending):
         disk.parent.rmdir()
         sweep()
     assert not list(path.parent.glob(f"{path.name}*"))
+
+
+@needs_shared_memory
+def test_what_finds_no_room_in_shared_memory_is_counted_too_and_never_passed_on_in_part(
+    tmp_path, monkeypatch
+):
+    def is_full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    (counts := lasting("first", tmp_path / "node")).add("app", "no_path", 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "posix_fallocate", is_full)
+        counts.add("app", "too_big", 2)
+    assert counts.read()[-1].counts == {"app": {"no_path": 1, "too_big": 2}}
+    assert lasting("second", tmp_path / "node").inherited == ()
+
+
+@needs_shared_memory
+def test_a_counter_in_shared_memory_has_all_its_pages_before_a_packet_needs_one(tmp_path):
+    counts = lasting(disk=tmp_path / "node")
+    region = counts.counter(1, "segment", "name").for_cells(range(100_000))
+    assert SharedFile(tmp_path / "node", "counts").path.stat().st_blocks * 512 > region.words.nbytes

@@ -68,10 +68,15 @@ class _FileRegion(Region):
 
 
 class KeptMemory:
-    """Takes over an empty file, or makes one with no name. A region is freed once nothing refers to it."""
+    """Takes over an empty file, or makes one with no name. A region is freed once nothing refers to it.
+
+    A process dies if it writes a new page of a mapped file whose file system is full. So a region of a given
+    file gets all its pages at once, or raises `OSError`. A file with no name has no such limit.
+    """
 
     def __init__(self, descriptor: int | None = None) -> None:
         self.descriptor = os.memfd_create("tasuki-counts") if descriptor is None else descriptor
+        self._may_fill_up = descriptor is not None
         self._lock = threading.Lock()
         self._file_bytes = 0
         self._window, self._window_at = self._map(_WINDOW_BYTES)
@@ -82,6 +87,8 @@ class KeptMemory:
         encoded = msgspec.msgpack.encode(label)
         size_bytes = _region_bytes(word_count, len(encoded))
         window, window_at, at = self._find_room(size_bytes)
+        if self._may_fill_up:
+            os.posix_fallocate(self.descriptor, window_at + at, size_bytes)
         header = _HEADER.pack(_NO_MAGIC, word_count, len(encoded)) + encoded
         window[at : at + len(header)] = header
         window[at : at + len(_MAGIC)] = _MAGIC
