@@ -11,10 +11,9 @@ timed        which rows with idle time-outs were written lately
 catalog      a version's schema with the entries that it starts from
 stale_rows   which rows a file has left as they were, under other types
 following    an item of one version, converted for another
-filling      which arguments `added_params` gave, and nobody wrote
-written_arguments  which arguments a write gave that an older version lacks
 rows         entries as their writer thinks of them
-comparing    what the present rows differ by from a file's
+written      the record of which rows are written
+comparing    a file's rows as another version would have them
 drift        how many rows of each table differ from a file's
 edits        what a merge is given, and what it gives back
 merging/     which entries a new version starts from, and which writes that discards

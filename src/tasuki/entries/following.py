@@ -21,9 +21,8 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.filling import parameter_name
 from tasuki.entries.items import SESSION_SPACES, Body, ItemKind, Space
-from tasuki.entries.rows import is_a_meter, rates_table
+from tasuki.entries.rows import Row, is_a_meter, rates_table
 from tasuki.entries.schema import Schema
 from tasuki.p4 import Call, TableSignature
 from tasuki.p4.key_conversion import (
@@ -60,6 +59,7 @@ class Follower:
         self._recodings: dict[Space, dict[str, dict[str, Recoding]]] = {}
         self._renumberings: dict[Space, PriorityMap | None] = {}
         self._takes_any_body: dict[Space, bool] = {}
+        self._shortened_actions: dict[Space, set[str]] = {}
 
     def changes_nothing(self, space: Space) -> bool:
         """Say whether whatever `origin` can hold in a space is the very same in `schema`, and fits there."""
@@ -132,16 +132,29 @@ class Follower:
         old, new = self.origin.tables[space.name], self.schema.tables[space.name]
         return items.state_id(key, old) == items.state_id(new_key, new)
 
-    def body(self, space: Space, key: bytes, body: bytes, filled: Container[str] = ()) -> bytes:
-        """Convert what an item holds, given its key in `schema`. The calls of sources are left out.
+    def trims(self, space: Space, row: Row) -> bool:
+        """Say whether `schema` has no place for a row's rates, or for one of its arguments."""
+        if row.rates and not self.rates(space, row.rates):
+            return True
+        if space not in self._shortened_actions:
+            has_actions = self.schema.can_hold(space) and not p4.is_added(space.name)
+            old, new = (each.actions_of(space) if has_actions else {} for each in (self.origin, self.schema))
+            self._shortened_actions[space] = {
+                action
+                for action in old.keys() & new.keys()
+                if {each.name for each in old[action]} - {each.name for each in new[action]}
+            }
+        if not (shortened := self._shortened_actions[space]) or items.sources_in(row.body):
+            return False
+        return any(action in shortened for action, _ in items.decode_body(row.body).calls)
 
-        The `filled` parameters have values that nobody wrote, which `schema` may lack or replace.
-        """
-        if not filled and self._keeps_bodies(space):
+    def body(self, space: Space, key: bytes, body: bytes) -> bytes:
+        """Convert what an item holds, given its key in `schema`. The calls of sources are left out."""
+        if self._keeps_bodies(space):
             return body
         held = items.decode_body(body)
         own_calls = () if held.sources else items.unpack_calls(held.calls)
-        calls = tuple(self._call(space, call, filled) for call in own_calls)
+        calls = tuple(self._call(space, call) for call in own_calls)
         if held.sources and space.kind is ItemKind.ROW:
             profile = self.schema.profile_by_table.get(space.name)
             if profile is None or profile.name != held.sources[0].space.name:
@@ -197,7 +210,7 @@ class Follower:
                         found.setdefault(action, {})[name] = recoding
         return self._recodings[space]
 
-    def _call(self, space: Space, call: Call, filled: Container[str]) -> Call:
+    def _call(self, space: Space, call: Call) -> Call:
         old, new = (each.actions_of(space).get(call.action) for each in (self.origin, self.schema))
         if old is None or new is None:
             return call  # The schema's own check names the action.
@@ -205,18 +218,14 @@ class Follower:
             raise MeaningLostError(lost)
         old_names, new_names = [each.name for each in old], [each.name for each in new]
         recodings = self._recodings_in(space).get(call.action, {})
-        if old_names == new_names and not (filled or recodings):
+        if old_names == new_names and not recodings:
             return call
         arguments = dict(zip(old_names, call.arguments, strict=True))
-        replaced = {
-            n for n in self.schema.added_arguments(call.action) if parameter_name(call.action, n) in filled
-        }
-        for name in sorted(recodings.keys() - replaced):
+        for name in sorted(recodings):
             arguments[name] = recoded(arguments[name], recodings[name], parameter_holder(call.action, name))
-        written = {n: each for n, each in arguments.items() if parameter_name(call.action, n) not in filled}
-        if not self._drops_arguments and (gone := sorted(written.keys() - set(new_names))):
+        if not self._drops_arguments and (gone := sorted(arguments.keys() - set(new_names))):
             raise CannotFollowError(f"action {call.action!r} has no parameter {gone[0]!r}")
-        arguments |= self.schema.added_arguments(call.action) | written
+        arguments = self.schema.added_arguments(call.action) | arguments
         for name in new_names:
             if name not in arguments:
                 why = (

@@ -52,7 +52,7 @@ class ItemKind(enum.IntEnum):
     MEMBER = 2
     GROUP = 3
     NOTE = 4
-    """No entity, but a fact about a write: see `written_arguments.py`."""
+    """No entity, but a fact about a write: see `written.py`."""
 
 
 class Space(NamedTuple):

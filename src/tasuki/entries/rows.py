@@ -85,12 +85,25 @@ def rows_in(spaces: Mapping[Space, Items], schema: Schema, space: Space) -> Step
         if step.is_full_after(value):
             yield
         order, body = items.order_in(value), items.body_in(value)
-        if rates and (rated := rates.get(items.rates_key(items.state_id(key, schema.tables[space.name])))):
-            (call,) = items.calls_in(rated)
-            rows[key] = Row(order, body, p4.config_in(call), p4.cell_in(call))
-        elif body != left_out:
-            rows[key] = Row(order, body)
+        if body != left_out:
+            rows[key] = _rated(Row(order, body), key, rates, schema.tables[space.name]) if rates else Row(order, body)
     return rows
+
+
+def row_in(spaces: Mapping[Space, Items], schema: Schema, space: Space, key: bytes) -> Row | None:
+    """Read one row as `rows_in` would."""
+    value, rates = spaces.get(space, {}).get(key), rates_table(schema, space)
+    if value is None or (is_a_meter(space) and items.body_in(value) == UNLIMITED):
+        return None
+    row = Row(items.order_in(value), items.body_in(value))
+    return _rated(row, key, spaces.get(Space(ItemKind.ROW, rates.name), {}), schema.tables[space.name]) if rates else row
+
+
+def _rated(row: Row, key: bytes, rates: Items, table: p4.TableSignature) -> Row:
+    if (value := rates.get(items.rates_key(items.state_id(key, table)))) is None:
+        return row
+    (call,) = items.calls_in(value)
+    return Row(row.order, row.body, p4.config_in(call), p4.cell_in(call))
 
 
 def items_for(rows: Rows, schema: Schema, space: Space, given: Items) -> Steps[dict[Space, Items]]:

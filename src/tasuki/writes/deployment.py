@@ -10,9 +10,9 @@ from msgspec import structs
 
 from tasuki.entries import Catalog, Contents, ContentsView, ItemChange, ItemKind, Rejection, Schema, Space
 from tasuki.entries.drift import Drift, drift_from
-from tasuki.entries.edits import EntriesEdit, Merged, Serving, SetAside
+from tasuki.entries.edits import Merged
 from tasuki.entries.items import ORDER_BITS, encode
-from tasuki.entries.merging import merge, writes_in
+from tasuki.entries.written import Recorded, are_marks
 from tasuki.entries.runs import UpdateRun
 from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
@@ -76,6 +76,7 @@ class DeploymentWrites:
         self.feeding = Feeding(stored.head.revision, stored.logs)
         self.releases: list[Release] = []
         """The releases that a write applies to, the latest last. Empty once the deployment is deleted."""
+        self._serving: int | None = None
         self.catalogs: dict[str, Catalog] = {}
         self.writes: defaultdict[int, int] = defaultdict(int, stored.head.writes)
         self._latest_origin = 0
@@ -120,7 +121,8 @@ class DeploymentWrites:
         planned = state.releases_of(deployment)
         older = [release for release in running if release and release not in planned]
         releases = older + planned if deployment.target is not None else []
-        if releases != self.releases:
+        if (releases, deployment.serving) != (self.releases, self._serving):
+            self._serving = deployment.serving
             self.releases, self._versions, self._two_banks = releases, [], None
         in_use = [*planned, *filter(None, (state.release(each.release) for each in generations))]
         lineages = self._lineages_in_use = {release.build.lineage for release in in_use}
@@ -201,15 +203,18 @@ class DeploymentWrites:
             self._opened[lineage] = _Opened(catalog, contents)
         if self.releases is releases:
             versions: dict[tuple[str, int], VersionEntries] = {}
+            serving = {(each.build.catalog, each.build.lineage) for each in releases if each.serial == self._serving}
             for release in reversed(releases):
                 name, lineage = release.build.catalog, release.build.lineage
-                label, contents = (
+                version = VersionEntries(
                     f"version {release.version}, which still serves",
+                    catalogs[name].schema,
+                    lineage,
                     self._opened[lineage].contents,
+                    number=release.version,
+                    serves=(name, lineage) in serving,
                 )
-                versions.setdefault(
-                    (name, lineage), VersionEntries(label, catalogs[name].schema, lineage, contents)
-                )
+                versions.setdefault((name, lineage), version)
             self._versions = list(versions.values())
 
     def _replay(self, lineage: int, catalog: Catalog) -> Generator[None, None, Contents]:
@@ -302,24 +307,13 @@ class DeploymentWrites:
         return self._opened[self.release_of(version).build.lineage]
 
     def catalog_of(self, version: int) -> Catalog:
-        return self._opened_for(version).catalog
+        return self.catalogs[self.release_of(version).build.catalog]
 
-    def merge(
-        self, origin: int, edit: EntriesEdit, *, on_a_copy: bool = False
-    ) -> Generator[None, None, Merged]:
-        """Merge an edit into version `origin`. `on_a_copy`, writes may go on between the steps."""
-        opened = self._opened_for(origin)
-        return merge(opened.catalog, opened.contents.copy_to_read() if on_a_copy else opened.contents, edit)
-
-    def as_serving(self, version: int, file: Catalog, *, as_a_copy: bool = True) -> Serving:
-        """Return a version's entries, for an edit that starts from a later version."""
-        opened = self._opened_for(version)
-        return Serving(opened.catalog, opened.contents.copy_to_read() if as_a_copy else opened.contents, file)
-
-    def writes_to(self, version: int, file: Catalog) -> Generator[None, None, SetAside]:
-        """Return all that a version's entries differ by from a file."""
-        opened = self._opened_for(version)
-        return writes_in(opened.contents, opened.catalog.schema, file)
+    def recorded(self, version: int, *, as_a_copy: bool = False) -> Recorded:
+        """Return a version's entries and its log. Writes may go on while a copy is read."""
+        contents, records = self._opened_for(version).contents, self._log_of(self.release_of(version).build.lineage)
+        contents = contents.copy_to_read() if as_a_copy else contents
+        return Recorded(version, self.catalog_of(version), contents, [each.changes for each in records])
 
     def drift_from(self, file: Catalog) -> Generator[None, None, Drift]:
         opened = self._opened_for(self.latest.version)
@@ -327,8 +321,8 @@ class DeploymentWrites:
 
     def has_sessions(self, version: int) -> bool:
         """Say whether a version has a clone session."""
-        opened = self._opened_for(version)
-        return any(opened.contents.spaces[space] for space in opened.catalog.schema.session_spaces)
+        contents = self._opened_for(version).contents
+        return any(contents.spaces[space] for space in self.catalog_of(version).schema.session_spaces)
 
     def begin_admission(self, origin: int, merged: Merged) -> Generator[None, None, int]:
         """Return a lineage with the merged entries, which gets every write from now on too.
@@ -345,11 +339,14 @@ class DeploymentWrites:
 
         def has_a_past(space: Space) -> bool:
             """The log has changed it, or could under a version for which its items mean something else."""
-            holders = [other for other in sharing if other.can_hold(space)]
+            holders = [other for other in sharing if space.kind is not ItemKind.NOTE and other.can_hold(space)]
             return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
 
-        notes = {space for space in written if space.kind is ItemKind.NOTE}
-        if notes or merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
+        # The merge has taken in the writes to held versions, so the notes of those end here.
+        notes = {space for space in written if space.kind is ItemKind.NOTE and not are_marks(space)}
+        # A racing write reaches a shared lineage only in the shape of the version that has it already.
+        needs_its_own = bool(merged.cut_off) and lineage != self.latest.build.lineage
+        if notes or needs_its_own or merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
             records = yield from log_without(self._log_of(lineage), merged.cut_off | notes, merged.patched)
             lineage = self._branch(lineage, schema, records)
             self._opened[lineage] = _Opened(merged.catalog, Contents())

@@ -21,7 +21,6 @@ from tasuki.entries import (
     Verb,
 )
 from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
-from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import (
@@ -29,15 +28,16 @@ from tasuki.entries.items import (
     ItemChange,
     WorkSlice,
     body_in,
+    encode,
     order_in,
     own_calls_in,
     sources_in,
     values_of,
 )
 from tasuki.entries.partial import completed, has_more_than_an_action
-from tasuki.entries.rows import rates_table
+from tasuki.entries.rows import rates_table, row_in
 from tasuki.entries.runs import UpdateRun
-from tasuki.entries.written_arguments import arguments_in, note_of, notes_of
+from tasuki.entries.written import SCHEMAS, WRITTEN, Original, key_without_a_place, marks_of, note_of, originals_of
 from tasuki.p4.key_conversion import CannotFollowError
 from tasuki.writes.two_banks import TwoBanks, take_room
 
@@ -68,6 +68,8 @@ class VersionEntries:
     contents: Contents
     is_older: bool = True
     """An older version does without an argument that it has no parameter for. A coming one would lose it."""
+    number: int = 0
+    serves: bool = False
 
 
 class JointTransaction:
@@ -110,7 +112,7 @@ class JointTransaction:
             for version in self._newest.values()
         }
         self._differs: dict[tuple[VersionEntries, Space], bool] = {}
-        self._lacking: dict[tuple[VersionEntries, Space], set[str]] = {}
+        self._serving = next((each for each in others if each.serves), None)
         self._step = WorkSlice(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
         self.size_bytes = self.unlogged_bytes = 0
@@ -152,11 +154,14 @@ class JointTransaction:
             rejection = yield from self._refresh_others()
         if rows_before and not rejection:
             rejection = take_room(rows_before, keys)
+        if not rejection:
+            self._record(update)
         for transaction, mark in zip(self._transactions.values(), marks, strict=True):
             if rejection:
                 yield from transaction.roll_back(mark)
                 self.size_bytes, self.unlogged_bytes = sizes_before
             elif (overwritten := transaction.fold(mark)) and transaction is own:
+                overwritten = [each for each in overwritten if each[0].kind is not ItemKind.NOTE]
                 self._folded_items += len(overwritten)
                 for space, value in overwritten:
                     self._count(space, value, -1)
@@ -203,6 +208,9 @@ class JointTransaction:
             self.inserted_in_runs.append((space, len(keys), size_bytes))
         else:
             return False
+        if marks := contents.spaces.get(marks_of(space)):
+            for key in filter(marks.__contains__, keys):
+                self._own.put(marks_of(space), key, None)
         self.size_bytes += size_bytes
         self.unlogged_bytes += padding_bytes
         self._work_bytes += values_bytes
@@ -345,7 +353,6 @@ class JointTransaction:
                 key = self._key_in(version, space, key)
                 if version.schema.is_writable(space) and not contents.is_in_use(space, key):
                     transaction.put(space, key, None)
-                    self._note_arguments(version, space, key, None)
             return None
         if space in SESSION_SPACES and not version.schema.session_spaces:
             raise CannotFollowError("it has no clones")
@@ -358,21 +365,37 @@ class JointTransaction:
                 lacking = self._own.contents.get(source.space, source.key)
                 if rejection := self._copy(version, source.space, source.key, lacking):
                     return rejection
-        self._note_arguments(version, space, key, value)
         rejection = transaction.set(space, key, order_in(contents.get(space, key) or value), body)
         return rejection or self._require_fit([(space, key, None, contents.get(space, key))], version)
 
-    def _note_arguments(self, version: VersionEntries, space: Space, key: bytes, value: bytes | None) -> None:
-        """Record beside an older version's copy of a row which of its written arguments that lacks."""
-        latest, notes = self._latest.schema, notes_of(space)
-        if not version.is_older:
+    def _record(self, update: CheckedUpdate) -> None:
+        """Complete the record of a write that has been carried out: see `entries/written.py`."""
+        space, keys = update.space, {self._latest.lineage: update.key}
+        for lineage, version in self._newest.items():
+            with contextlib.suppress(CannotFollowError):
+                keys[lineage] = self._key_in(version, space, update.key)
+        mark = note_of(WRITTEN) if update.sets_only_rates else None  # The log gets no item of such a row.
+        for lineage, key in keys.items():
+            transaction = self._transactions[lineage]
+            if mark != transaction.contents.spaces.get(marks_of(space), {}).get(key):
+                transaction.put(marks_of(space), key, mark)
+        if (serving := self._serving) is None:
             return
-        if (lacking := self._lacking.get((version, space))) is None:
-            lacking = parameters_of(latest, space) - parameters_of(version.schema, space)
-            self._lacking[version, space] = lacking
-        note = note_of(arguments_in(latest, space, value, lacking)) if value and lacking else None
-        if note != version.contents.get(notes, key):
-            self._transactions[version.lineage].put(notes, key, note)
+        if serving.lineage != self._latest.lineage:
+            self._keep_original(serving, update, keys.get(serving.lineage))
+        elif not serving.schema.can_hold(space):
+            self._keep_original(serving, update, None)
+
+    def _keep_original(self, serving: VersionEntries, update: CheckedUpdate, key: bytes | None) -> None:
+        """Record a write as it was made, beside its copy under `key` in the version that serves."""
+        latest, space, transaction = self._latest, update.space, self._transactions[serving.lineage]
+        row = row_in(latest.contents.spaces, latest.schema, space, update.key)
+        if row is None and key is not None and serving.contents.is_in_use(space, key):
+            return  # The member or group stays there, for the rows that name it.
+        if serving.contents.get(SCHEMAS, encode(latest.number)) is None:
+            transaction.put(SCHEMAS, encode(latest.number), note_of(latest.schema))
+        key = key_without_a_place(latest.number, update.key) if key is None else key
+        transaction.put(originals_of(space), key, note_of(Original(latest.number, update.key, row)))
 
     def _require_fit(self, steps: Iterable[_Step], newest: VersionEntries) -> Rejection | None:
         """Reject a lineage's steps if one of the versions that share it could not hold their items."""

@@ -67,7 +67,7 @@ def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | 
 
 def tables_to_check(merged: Merged) -> list[RekeyedTable]:
     """Select the tables with priorities, since only there can a row have two spellings."""
-    follower = Follower(merged.set_aside.schema, merged.catalog.schema)
+    follower = Follower(merged.origin, merged.catalog.schema)
     tables = (RekeyedTable(*follower.tables(name), rows) for name, rows in merged.successors.items())
     return [each for each in tables if each.old.has_priorities or each.new.has_priorities]
 
@@ -88,7 +88,7 @@ def correct_key_changes(name: str, body: bytes, tables: list[RekeyedTable]) -> b
 
 def ended_rows(merged: Merged) -> Iterator[Reason]:
     """Warn of each table whose keys change, if it has rows with state that no row takes over."""
-    origin, schema = merged.set_aside.schema, merged.catalog.schema
+    origin, schema = merged.origin, merged.catalog.schema
     for name, successors in sorted(merged.successors.items()):
         old, new = Follower(origin, schema).tables(name)
         state = ["counts"] * (name in origin.direct_counters) + ["buckets"] * bool(old.rates_table)
@@ -108,7 +108,7 @@ def ended_rows(merged: Merged) -> Iterator[Reason]:
 
 def doubted_counts(merged: Merged) -> Iterator[Reason]:
     """Yield a reason for each table with a row whose successor, and so whose count, the types do not show."""
-    follower = Follower(merged.set_aside.schema, merged.catalog.schema)
+    follower = Follower(merged.origin, merged.catalog.schema)
     counted = follower.origin.direct_counters.items() & follower.schema.direct_counters.items()
     for name in sorted(
         name for name, counter in counted if name in merged.successors and not p4.is_added(counter)

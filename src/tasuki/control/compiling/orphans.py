@@ -6,7 +6,8 @@ from collections import Counter
 
 from tasuki import p4
 from tasuki.entries import ItemKind, Schema
-from tasuki.entries.edits import Merged, SetAside
+from tasuki.entries.edits import Merged
+from tasuki.entries.written import WrittenRows
 from tasuki.entries.items import WorkSlice
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Steps, is_a_meter, rates_table, spaces_of
 from tasuki.fabric import Reason
@@ -16,8 +17,8 @@ from tasuki.fabric.refusal import DATA_LOSS
 def orphaned_rows(merged: Merged) -> Steps[tuple[Reason, ...]]:
     """Return a reason for each owner of such rows. A row that a write has deleted is no loss."""
     counts = Counter[tuple[str, str]]()
-    for set_aside in filter(None, (merged.set_aside, merged.stranded)):
-        counts |= yield from _orphans_in(set_aside, merged.catalog.schema)
+    for set_aside in merged.set_aside.rows:
+        counts += yield from _orphans_in(set_aside, merged.catalog.schema)
     gone = tuple(
         Reason(DATA_LOSS, f"{kind} {name} is gone, with its written rows: {count:,}.", subjects=(name,))
         for (kind, name), count in sorted(counts.items())
@@ -34,19 +35,11 @@ def orphaned_value_set(name: str) -> Reason:
     return Reason(DATA_LOSS, f"Value set {name} is gone, with its written members.", subjects=(name,))
 
 
-def strands_any(merged: Merged) -> bool:
-    """Say whether an edit leaves no place for some write, even a deletion, or trims or fills in a row."""
-    own = merged.set_aside
-    return bool(own.trimmed or own.filled or merged.lost_meanings) or not own.writes.keys() <= set(
-        spaces_of(merged.catalog.schema)
-    )
-
-
-def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[Counter[tuple[str, str]]]:
+def _orphans_in(set_aside: WrittenRows, schema: Schema) -> Steps[Counter[tuple[str, str]]]:
     """Count the rows by the kind and the name of their owner."""
     origin = set_aside.schema
     remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), WorkSlice(ITEMS_IN_A_STEP)
-    for space, writes in set_aside.writes.items():
+    for space, writes in (*set_aside.writes.items(), *set_aside.untrimmed.items()):
         is_gone, rates = space not in remaining, rates_table(origin, space)
         if is_gone and is_a_meter(space):
             owner = "Meter", space.name.removeprefix(p4.RATES_PREFIX)

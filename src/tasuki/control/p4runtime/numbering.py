@@ -26,7 +26,8 @@ from tasuki.entries import (
     TableEntry,
     items,
 )
-from tasuki.entries.edits import SetAside
+from tasuki.entries.written import WrittenRows
+from tasuki.control.tenants.undoable import rows_an_undo_may_write
 from tasuki.entries.updates import Entity
 from tasuki.errors import NotFoundError, OvertakenError
 from tasuki.p4runtime.strings import (
@@ -121,9 +122,7 @@ async def _numbers_in_use(switch: TenantSwitch, numbers: Numbers, types: FieldTy
         deployment = switch.deployment
         kept = list(switch.leader.state.versions.of(deployment.id).values())
         found = await switch.leader.entries.read_each(deployment, partial(_present_entries, types))
-        for blob in (each for version in kept for each in version.set_aside_by_number.values()):
-            with contextlib.suppress(NotFoundError):  # The version is damaged in the store.
-                found.append(_discarded_entries(await switch.leader.blobs.get(blob)))
+        found += map(_entries_in, await rows_an_undo_may_write(switch.leader.blobs, kept))
         if switch.deployment.version == deployment.version:
             break
     in_use, pace = defaultdict[str, set[int]](set), Pace()
@@ -156,11 +155,10 @@ def _has_strings(table: p4.TableSignature, types: FieldTypes) -> bool:
     return not types.keys().isdisjoint(fields)
 
 
-def _discarded_entries(blob: bytes) -> _Entries:
-    aside = SetAside.decode(blob)
-    rows = ((space, key, row) for space, writes in aside.writes.items() for key, row in writes.items())
-    tables = aside.schema.tables
-    return aside.schema, (items.unpack(space, key, row.body, tables) for space, key, row in rows if row)
+def _entries_in(written: WrittenRows) -> _Entries:
+    by_space = (*written.writes.items(), *written.untrimmed.items())
+    rows = ((space, key, row) for space, writes in by_space for key, row in writes.items() if row)
+    return written.schema, (items.unpack(space, key, row.body, written.schema.tables) for space, key, row in rows)
 
 
 def _numbers_in(entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:

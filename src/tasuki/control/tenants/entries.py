@@ -30,7 +30,8 @@ from tasuki.entries import (
     read_write,
 )
 from tasuki.entries.drift import Drift
-from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving, SetAside
+from tasuki.entries.edits import EntriesEdit, Merged, Mode
+from tasuki.entries.merging import merge
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.runs import Checked, UpdateRun, count_updates
@@ -363,23 +364,15 @@ class LiveEntries:
         async with self._opened(deployment) as writes:
             return writes.catalog_of(origin)
 
-    async def as_serving(self, deployment: Deployment, version: int, file: Catalog) -> Serving:
+    async def written_later_versions(self, deployment: Deployment, origin: int) -> set[int]:
+        """Return the versions after the origin that have been written to."""
         async with self._opened(deployment) as writes:
-            return writes.as_serving(version, file)
+            return set(writes.recorded(origin).later_schemas())
 
     async def merge(
-        self,
-        deployment: Deployment,
-        origin: int,
-        edit: EntriesEdit,
-        serving: tuple[int, Catalog] | None,
-        *,
-        dry: bool,
+        self, deployment: Deployment, origin: int, edit: EntriesEdit, *, dry: bool
     ) -> tuple[Merged, KeptEntries | None]:
         """Work out a coming version's entries. There is no `KeptEntries` if it has misfits, or keeps nothing.
-
-        `serving` has the number and the file of an earlier version that serves. Its rows are read in the same
-        turn as the origin's, since a write that only one of them showed would be undone.
 
         Unless the run is `dry`, a version that keeps entries gets every later write, until `end_admission`.
         """
@@ -387,19 +380,13 @@ class LiveEntries:
             writes = await turn.enter_async_context(self._opened(deployment))
             schema, lineage = edit.given.schema, writes.release_of(origin).build.lineage
             clones = _clones_to_keep(writes, origin, schema)
-            if origin < (saved := writes.latest.version):
-                since_the_save = await in_steps(writes.writes_to(saved, writes.catalog_of(saved)))
-                since_the_save.were_filled = edit.held[0].were_filled if edit.held else {}
-                edit = replace(edit, saved=(since_the_save, *edit.saved))
-            if serving:
-                edit = replace(edit, serving=writes.as_serving(*serving, as_a_copy=dry))
-            merging = writes.merge(origin, edit, on_a_copy=dry)
+            merging = merge(writes.recorded(origin, as_a_copy=dry), edit)
             if dry:
                 await turn.aclose()
             merged = await in_steps(merging)
             if merged.misfits or edit.mode is Mode.REPLACE:
                 return merged, None
-            if merged.restored_rows and any(space in merged.rewritten for space in schema.session_spaces):
+            if any(each.value for space in schema.session_spaces for each in merged.rewritten.get(space, ())) and merged.restored_rows:
                 clones |= {space.name for space in schema.session_spaces}
             if not dry:
                 if writes.revision > writes.feeding.revision:

@@ -1,115 +1,114 @@
-"""Converts one space's rows for the new version, and compares them with the new file's."""
+"""Converts one space's writes for the new version, and compares the new file with earlier ones."""
 
 import contextlib
 import dataclasses
 from collections.abc import Container
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from tasuki.entries import items
-from tasuki.entries.comparing import Original
-from tasuki.entries.documents import describe
-from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
 from tasuki.entries.merging.job import MergeTask
-from tasuki.entries.rows import Row, Rows, are_alike, item_spaces
+from tasuki.entries.rows import Row, Rows, are_alike
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import Rejection
-from tasuki.entries.written_arguments import arguments_in
+from tasuki.entries.written import WRITTEN, Mark
 from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
+
+
+class Write(msgspec.Struct, frozen=True, gc=False):
+    """A write in the shape that its `follower` starts from. None stands for a deletion."""
+
+    follower: Follower
+    key: bytes
+    row: Row | None
+    mark: Mark = WRITTEN
+    held_version: int = 0
+    """The version that it was made to, if that has never served."""
+    key_in_origin: bytes | None = None
+
+
+class EarlierFile(NamedTuple):
+    """One space's rows in a file, in the file's own shape."""
+
+    schema: Schema
+    rows: Rows
 
 
 @dataclass(frozen=True, slots=True)
 class RowConversion:
-    """The last file's rows are `before`, under the origin's keys, and the new file's are `file`.
-
-    The program's `const_rows` win over any write.
-    """
+    """The new file's rows are `file`. The program's `const_rows` win over any write."""
 
     job: MergeTask
     space: Space
-    before: Rows
     file: Rows
-    const_rows: Rows = field(default_factory=dict)
+    const_rows: Rows
 
-    def key(self, key: bytes) -> bytes:
-        return self.job.follower.key(self.space, key, self.file)
+    def key(self, follower: Follower, key: bytes) -> bytes:
+        return follower.key(self.space, key, self.file)
 
-    def row(
-        self,
-        key: bytes,
-        row: Row | None,
-        filled: Container[str] = (),
-        original: Original | None = None,
-        follower: Follower | None = None,
-    ) -> tuple[bytes, Row | None]:
-        """Convert a write to the origin, or to the version that a `follower` starts from.
-
-        Of a const entry only the rates were written. Rates go with their meter.
-        """
-        space, file, schema, follower = self.space, self.file, self.job.schema, follower or self.job.follower
-        new_key = follower.key(space, key, file)
+    def row(self, follower: Follower, new_key: bytes, row: Row | None) -> Row | None:
+        """Convert a row. Of a const entry only the rates were written. Rates go with their meter."""
+        space, file = self.space, self.file
         if row and row.rates and not follower.rates(space, row.rates):
             row = Row(row.order, row.body)
         if const := self.const_rows.get(new_key):
-            return new_key, replace(const, rates=row.rates, cell=row.cell) if row else const
+            return replace(const, rates=row.rates, cell=row.cell) if row else const
         if row is None:
-            if not schema.is_writable(space):
+            if not self.job.schema.is_writable(space):
                 raise CannotFollowError("the table has const entries")
-            return new_key, None
+            return None
         if not follower.origin.is_writable(space):
             if new_key not in file:
                 raise CannotFollowError("the program no longer has it")
-            return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
-        if original and original.is_doubted:
-            self._refuse_doubted_arguments(original, follower.origin)
-        follower, written = (original.follower, original.body) if original else (follower, row.body)
-        body = follower.body(space, new_key, written, filled)
+            return replace(file[new_key], rates=row.rates, cell=row.cell)
+        body = follower.body(space, new_key, row.body)
         if items.sources_in(body):
             resolved = self.job.merged.result.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
                 why = self.job.merged.lost_meanings.get(items.sources_in(body)[0].space.name)
                 raise MeaningLostError(why) if why else CannotFollowError(resolved.message)
             body = resolved
-        return new_key, row if body is row.body else replace(row, body=body)
+        return row if body is row.body else replace(row, body=body)
 
-    def _refuse_doubted_arguments(self, original: Original, origin: Schema) -> None:
-        job, space, held = self.job, self.space, original.follower.origin
-        taken = parameters_of(job.schema, space) - parameters_of(origin, space) - original.filled
-        if arguments_in(held, space, items.value_of(0, original.body), taken):
-            entity = items.unpack(item_spaces(held, space)[0], original.key, original.body, held.tables)
-            why = "it was held by a release that did not record whether a write or a file gave its arguments"
-            job.note_misfit(f"{describe(entity, held)}: {why}")
+    def row_beneath(self, write: Write, earlier: EarlierFile) -> Row | None:
+        """Return the row that an earlier file has where a write is."""
+        if earlier.rows:
+            with contextlib.suppress(CannotFollowError):
+                follower = self.job.follower_from(write.follower.origin, to=earlier.schema)
+                return earlier.rows.get(follower.key(self.space, write.key, earlier.rows))
+        return None
 
-    def file_has_changed(self, key: bytes) -> bool:
-        """Say whether the new file has another row than the last one, for a key of the origin."""
+    def file_has_changed(self, write: Write, earlier: EarlierFile) -> bool:
+        """Say whether the new file has another row than an earlier one, where a write is."""
+        space, before = self.space, self.row_beneath(write, earlier)
         try:
-            new_key = self.key(key)
-            if not self.job.schema.is_writable(self.space) and self.job.origin.is_writable(self.space):
-                return key in self.before
-            row = self.row(key, self.before[key])[1] if key in self.before else None
+            new_key = self.key(write.follower, write.key)
+            if write.follower.origin.is_writable(space) and not self.job.schema.is_writable(space):
+                return before is not None
+            converted = before and self.row(self.job.follower_from(earlier.schema), new_key, before)
         except CannotFollowError:
-            return key in self.before
-        return not are_alike(row, self.file.get(new_key))
+            return before is not None
+        return not are_alike(converted, self.file.get(new_key))
 
+    def has_again(self, write: Write, rows: Container[bytes]) -> bool:
+        """Say whether the new version has a row whose deletion could not follow.
 
-def has_again(job: MergeTask, space: Space, key: bytes, rows: Container[bytes]) -> bool:
-    """Say whether the new version has a row whose deletion could not follow.
-
-    Its keys may have other masks, or other names.
-    """
-    with contextlib.suppress(CannotFollowError):
-        return job.follower.key(space, key, rows) in rows
-    old, new = (each.tables.get(space.name) for each in (job.origin, job.schema))
-    if not (old and new and old.keys != new.keys):
-        return False
-    masks = {each.name: each.mask for each in new.keys}
-    keys = tuple(dataclasses.replace(each, mask=masks.get(each.name)) for each in old.keys)
-    tables = {**job.origin.tables, space.name: dataclasses.replace(old, keys=keys)}
-    with contextlib.suppress(CannotFollowError):
-        return (
-            Follower(dataclasses.replace(job.origin, tables=tables), job.schema).key(space, key, rows) in rows
-        )
-    return key in rows
+        Its keys may have other masks, or other names.
+        """
+        space, key, origin, schema = self.space, write.key, write.follower.origin, self.job.schema
+        with contextlib.suppress(CannotFollowError):
+            return write.follower.key(space, key, rows) in rows
+        old, new = (each.tables.get(space.name) for each in (origin, schema))
+        if not (old and new and old.keys != new.keys):
+            return False
+        masks = {each.name: each.mask for each in new.keys}
+        keys = tuple(dataclasses.replace(each, mask=masks.get(each.name)) for each in old.keys)
+        tables = {**origin.tables, space.name: dataclasses.replace(old, keys=keys)}
+        with contextlib.suppress(CannotFollowError):
+            return Follower(dataclasses.replace(origin, tables=tables), schema).key(space, key, rows) in rows
+        return key in rows

@@ -2,80 +2,55 @@
 
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.comparing import Differences, file_rows, written_rows
-from tasuki.entries.contents import Contents
+from tasuki.entries.comparing import file_rows
 from tasuki.entries.documents import describe
-from tasuki.entries.edits import EntriesEdit, Merged, Mode, Serving
+from tasuki.entries.edits import EntriesEdit, Merged, Mode, OwnRows, Ranks
 from tasuki.entries.following import Follower
 from tasuki.entries.items import ItemKind, Space
-from tasuki.entries.merging.undoing import Undoing
-from tasuki.entries.rows import (
-    ITEMS_IN_A_STEP,
-    SESSIONS,
-    Items,
-    Row,
-    Rows,
-    Steps,
-    item_spaces,
-    rows_in,
-    spaces_of,
-)
-from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
+from tasuki.entries.rows import ITEMS_IN_A_STEP, Items, Row, Rows, Steps, item_spaces, spaces_of
+from tasuki.entries.schema import Schema
+from tasuki.entries.written import Recorded, WrittenRows
+from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
 
 
 class MergeTask:
-    """An `edit` of the version with the schema `origin`, which fills in `merged` and its catalog's `base`."""
+    """An `edit` of the `recorded` version, whose schema is `origin`. It fills in `merged` and its `base`."""
 
-    def __init__(
-        self, latest: Catalog, contents: Contents, edit: EntriesEdit, merged: Merged, base: dict[Space, Items]
-    ) -> None:
-        self.latest, self.contents, self.edit = latest, contents, edit
-        self.merged, self.base = merged, base
-        self.origin, self.schema = latest.schema, edit.given.schema
+    def __init__(self, recorded: Recorded, edit: EntriesEdit) -> None:
+        self.recorded, self.contents, self.edit = recorded, recorded.contents, edit
+        self.origin, self.schema = recorded.catalog.schema, edit.given.schema
+        self.base: dict[Space, Items] = {}
+        own_rows, ranks = OwnRows(WrittenRows(self.schema)), Ranks(self.schema)
+        self.merged = Merged(self.origin, Catalog(self.schema, self.base), edit.given, own_rows, ranks)
+        if edit.undo and edit.undo.is_a_restore:
+            self.merged.set_aside.is_a_restore, own_rows.withdraws_after = True, edit.undo.withdraws_after
         self.old_spaces = dict.fromkeys(spaces_of(self.origin))
         self.new_spaces = dict.fromkeys(spaces_of(self.schema))
-        self.served_schema = edit.serving.catalog.schema if edit.serving and edit.is_held else None
-        self.follower = Follower(self.origin, self.schema, drops_arguments=edit.mode is Mode.UNDO)
-        self.undoing = self.completing = Undoing(edit.undone, merged, edit.ranked_by)
-        """The writes that come back, and those that only give rows their lost arguments."""
-        self.judged: dict[Space, Differences] = {}
-        """The writes to each space that was merged row by row, if the origin does not serve."""
+        self.held_spaces = dict.fromkeys(recorded.spaces_with_held_writes())
+        self.earlier_rows = edit.undo.earlier_rows if edit.undo else []
         self.step = items.WorkSlice(ITEMS_IN_A_STEP)
+        self._followers: dict[tuple[int, int], Follower] = {}
+        self._set_aside: dict[int, WrittenRows] = {}
+        self.follower = self.follower_from(self.origin)
 
-    def straight_from(self, serving: Serving, merged: Merged) -> "MergeTask":
-        """Return the same edit, applied to the version that serves."""
-        edit = EntriesEdit(self.edit.mode, self.edit.given, self.edit.file, serving.file)
-        return MergeTask(serving.catalog, serving.contents, edit, merged, self.base)
+    def follower_from(self, origin: Schema, *, to: Schema | None = None) -> Follower:
+        """Only an undo may do without an argument."""
+        pair = id(origin), id(to := to or self.schema)
+        if pair not in self._followers:
+            self._followers[pair] = Follower(origin, to, drops_arguments=self.edit.mode is Mode.UNDO)
+        return self._followers[pair]
 
-    def present_and_file(self, space: Space) -> Steps[tuple[Rows, Rows]]:
-        """Return the origin's rows, as they are without the withdrawn ones, and those of its file."""
-        if space not in self.old_spaces:
-            return {}, {}
-        present = yield from rows_in(self.contents.spaces, self.origin, space)
-        last_file, is_kept = self.edit.last_file_of(space), space in self.edit.last_kept
-        before = yield from file_rows(last_file, self.origin, space, needs_room=not is_kept)
-        for key in self.withdrawn(space):
-            if self.step.is_full_after(None):
-                yield
-            if key in before:
-                present[key] = before[key]
-            else:
-                present.pop(key, None)
-        return present, before
-
-    def writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
-        present, before = yield from self.present_and_file(space)
-        return (yield from written_rows(present, before, self.origin, space, self.served_schema)), before
-
-    def withdrawn(self, space: Space) -> Differences:
-        """Return the rows that only a held undo has given the origin, and that the edit takes out again."""
-        keeps_them = self.mode_in(space) is Mode.KEEP and space in self.new_spaces
-        return {} if keeps_them else self.edit.revived.get(space, {})
+    def set_aside_in(self, schema: Schema) -> WrittenRows:
+        """Return where the writes of one shape go that the new version does without."""
+        if id(schema) not in self._set_aside:
+            self._set_aside[id(schema)] = rows = WrittenRows(schema)
+            self.merged.set_aside.rows.append(rows)
+        return self._set_aside[id(schema)]
 
     def new_file_rows(self, space: Space) -> Steps[Rows]:
-        file = self.edit.file_of(space)
+        file = self.edit.file
         has_them = file.schema.is_writable(space) and self.schema.is_writable(space)
         return file_rows(file if has_them else self.edit.given, self.schema, space)
 
@@ -104,25 +79,12 @@ class MergeTask:
         comes_into_use = space.name in self.origin.unused and space.name not in self.schema.unused
         return self.origin.is_writable(space) and self.schema.is_writable(space) and not comes_into_use
 
-    def note_what_is_inherited(self, space: Space) -> None:
-        edit, merged, mode = self.edit, self.merged, self.mode_in(space)
-        if mode is not Mode.REPLACE and (filled := edit.filled.get(space)):
-            merged.set_aside.filled[space] = filled
-        has_file_rows = any(file.base.get(space) for file in (edit.file, edit.last_file_of(space)))
-        if mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self.is_in_both(space):
-            merged.kept_spaces.add(space)
+    def note_unfit_row(self, schema: Schema, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
+        entity = items.unpack(item_spaces(schema, space)[0], key, row.body, schema.tables)
+        self.note_misfit(f"{describe(entity, schema)}: {why}")
 
-    def note_lost_meaning(self, space: Space, row: Row | None, error: MeaningLostError | None = None) -> None:
-        """With no `error` the row itself has followed, though perhaps without its rates."""
-        if row and (why := error or (row.rates and self.follower.why_rates_are_lost(space))):
-            self.merged.lost_meanings.setdefault(space.name, str(why))
-
-    def note_unfit_row(self, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
-        entity = items.unpack(item_spaces(self.origin, space)[0], key, row.body, self.origin.tables)
-        self.note_misfit(f"{describe(entity, self.origin)}: {why}")
-
-    def note_overfull(self, space: Space, rows: Rows) -> None:
-        self.note_misfit(f"the {len(rows)} entries of {space}: it would have room for {self.capacity(space)}")
+    def note_overfull(self, space: Space, count: int) -> None:
+        self.note_misfit(f"the {count} entries of {space}: it would have room for {self.capacity(space)}")
 
     def note_misfit(self, misfit: str) -> None:
         if len(self.merged.misfits) < MOST_MISFITS_NAMED:

@@ -1,36 +1,32 @@
-"""Turns a space's merged rows into what switches get, and says which row takes over which row's state."""
+"""Turns a space's merged rows into a base, a log and marks, and says which row takes over which row's state."""
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 from msgspec.structs import replace
 
 from tasuki.entries.edits import Successors
-from tasuki.entries.items import SESSION_SPACES, ItemChange, Space
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, ItemChange, Space
 from tasuki.entries.merging.conversion import RowConversion
 from tasuki.entries.merging.job import MergeTask
-from tasuki.entries.rows import Items, Row, Rows, Steps, item_spaces, items_for
+from tasuki.entries.rows import SESSIONS, Items, Rows, Steps, is_a_meter, item_spaces, items_for
+from tasuki.entries.written import UNWRITTEN, WRITTEN, Mark, marks_of, note_of
 from tasuki.p4.key_conversion import CannotFollowError
-
-Followed = Mapping[bytes, tuple[bytes, Row | None]]
-"""By its old key, the new key and form of each row that can follow."""
 
 
 def successors_of(
-    conversion: RowConversion, present: Rows, followed: Followed, rows: Rows
+    conversion: RowConversion, present: Rows, kept: Mapping[bytes, bytes], rows: Rows
 ) -> Steps[Successors]:
-    """A key that two rows would get goes to a write that stays, a file's row, or an unchanged key."""
+    """A key that two rows would get goes to the row that is `kept` under it, or else to an unchanged key."""
     job = conversion.job
     successors: Successors = dict.fromkeys(present)
     claims: dict[bytes, tuple[tuple[bool, ...], bytes]] = {}
-    for key in present:
+    for key, row in present.items():
         if job.step.is_full_after(None):
             yield
         with contextlib.suppress(CannotFollowError):
-            new_key, written = followed.get(key, (key, None))
-            stays = written is not None and rows.get(new_key) is written
-            new_key = new_key if stays else job.follower.key(conversion.space, key, rows)
-            claim = (stays, key in conversion.before, new_key == key), key
+            new_key = kept[key] if key in kept else job.follower.key(conversion.space, key, rows)
+            claim = (key in kept, row.order < FIRST_WRITTEN_ORDER, new_key == key), key
             if new_key in rows and claim >= (rival := claims.get(new_key, claim)):
                 successors[rival[1]] = None
                 claims[new_key], successors[key] = claim, new_key
@@ -47,17 +43,33 @@ def keep_buckets(job: MergeTask, rows: Rows, present: Rows, successors: Successo
             rows[key] = replace(row, cell=cells.get(key))
 
 
-def cut_off(job: MergeTask, space: Space, rows: Rows) -> Steps[None]:
-    """Start a space from the new version's own file, with the changes that a new log begins with."""
-    given, own, merged = job.edit.given.base, item_spaces(job.schema, space), job.merged
+def leave_out(job: MergeTask, space: Space) -> None:
+    """Keep the new version from sharing a lineage with the origin, if that has rows which it lacks."""
+    spaces = (*(SESSION_SPACES if space == SESSIONS else item_spaces(job.origin, space)), marks_of(space))
+    is_logged = any(each in changes for changes in job.recorded.log for each in spaces)
+    if is_logged or any(job.contents.spaces.get(each) for each in spaces):
+        job.merged.cut_off.update(spaces)
+
+
+def cut_off(job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, Mark]) -> Steps[None]:
+    """Start a space from the new version's own document, with the changes that a new log begins with."""
+    given, own, merged, logged = job.edit.given.base, item_spaces(job.schema, space), job.merged, set[bytes]()
     for each, held in (yield from items_for(rows, job.schema, space, given.get(space, {}))).items():
         merged.result.spaces[each] = dict(held)
         merged.cut_off.add(each)
         if each in given:
             job.base[each] = given[each]
         base = given.get(own[0] if each in SESSION_SPACES else each, {})
-        if changes := (yield from _changes(job, base, held)):
+        changes = yield from _changes(job, base, held)
+        if each == space or space == SESSIONS:
+            # Compaction can forget a deletion that is in the log, and not one that is a mark.
+            if not is_a_meter(space):
+                changes += [ItemChange(key, None, True) for key in written if not (key in held or key in base)]
+            logged = {change.key for change in changes}
+        if changes:
             merged.rewritten[each] = changes
+    merged.cut_off.update((marks_of(space), *item_spaces(job.origin, space)))
+    yield from _note_marks(job, space, written, logged, {})
 
 
 def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]]:
@@ -68,3 +80,25 @@ def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]
         if base.get(key) != value:
             changes.append(ItemChange(key, value, key not in base))
     return changes
+
+
+def correct_marks(job: MergeTask, space: Space, written: Mapping[bytes, Mark]) -> Steps[None]:
+    """Record which rows are `written`, in a space that keeps its log."""
+    logged, before = (yield from job.recorded.logged_keys(space)), (yield from job.recorded.marks(space))
+    yield from _note_marks(job, space, written, logged, before)
+
+
+def _note_marks(
+    job: MergeTask, space: Space, written: Mapping[bytes, Mark], logged: Set[bytes], before: Mapping[bytes, Mark]
+) -> Steps[None]:
+    """Give a mark to each row of which the log alone would say something else."""
+    changes, notes = [], dict[Mark, bytes]()
+    for key in {**written, **before, **dict.fromkeys(sorted(logged - written.keys()))}:
+        if job.step.is_full_after(None):
+            yield
+        mark, implied = written.get(key, UNWRITTEN), WRITTEN if key in logged else UNWRITTEN
+        if mark != before.get(key, implied):
+            note = None if mark == implied else notes.get(mark) or notes.setdefault(mark, note_of(mark))
+            changes.append(ItemChange(key, note, key not in before))
+    if changes:
+        job.merged.rewritten[marks_of(space)] = changes

@@ -1,373 +1,342 @@
-"""Merges one space row by row: finds its writes, puts them on the new file, and sets the rest aside."""
+"""Merges one space row by row: puts its writes on the new file, and sets the rest aside."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+import contextlib
+from collections.abc import Iterator
 
+import msgspec
 from msgspec.structs import replace
 
-from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.comparing import (
-    Differences,
-    Original,
-    differs_from_file,
-    has_ranks,
-    kept_order,
-    originals_of,
-    written_rows,
-)
-from tasuki.entries.edits import Mode, Successors
-from tasuki.entries.filling import Filled, filled_in, note_filled, parameters_of
-from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
+from tasuki.entries.catalog import Catalog
+from tasuki.entries.edits import Mode, Successors, Undo
+from tasuki.entries.items import Space
 from tasuki.entries.merging import layout, ranking, shortcuts
-from tasuki.entries.merging.conversion import RowConversion, has_again
-from tasuki.entries.merging.held_writes import keys_written_while_held
+from tasuki.entries.merging.conversion import EarlierFile, RowConversion, Write
 from tasuki.entries.merging.job import MOST_MISFITS_NAMED, MergeTask
-from tasuki.entries.merging.layout import Followed
-from tasuki.entries.merging.reviving import is_noted, note_row
-from tasuki.entries.merging.trimming import Trimming
-from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, item_spaces, rates_table, rows_in
+from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, rates_table, rows_in
+from tasuki.entries.written import WRITTEN, HeldWrite, Mark
 from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
-@dataclass(slots=True)
-class FromServing:
-    """What the version that serves has to say about one space, if the edit starts from a later version."""
+class _Staying(msgspec.Struct, gc=False):
+    """A write that the new version is to have, and its `row` there."""
 
-    writes: Differences = field(default_factory=dict)
-    """Its writes that the new version would keep, by their new keys."""
-    added_parameters: set[str] = field(default_factory=set)
-    """The parameters that those writes get from `added_params`."""
-    beneath: dict[bytes, tuple[Row | None, Row | None]] = field(default_factory=dict)
-    """Each of its writes that the origin has too, with the row that its own file has in that place."""
-    new_keys: dict[bytes, bytes] = field(default_factory=dict)
-    """The keys that the origin's rows get straight from it. The way through the origin may lose bits."""
-    incomplete: dict[bytes, tuple[Original, p4.MeterConfig | None]] = field(default_factory=dict)
-    """Its own body and rates for each of the origin's rows that only a held undo has completed."""
-    upheld: set[bytes] = field(default_factory=set)
-    """The origin's writes that must stay whatever its file had, since `writes` lacks them or an argument."""
-    overruled: set[bytes] = field(default_factory=set)
-    """The origin's writes that give way, since the new file has changed the serving file's row."""
+    write: Write
+    row: Row | None
+    age: int = 0
+    """0 for a write of the origin. One that comes back has more, the earlier it was discarded."""
 
 
 class SpaceMerge:
-    def __init__(self, job: MergeTask, space: Space, from_serving: FromServing) -> None:
-        self._job, self._space, self._from_serving = job, space, from_serving
-        self._edit, self._mode, self._own = job.edit, job.mode_in(space), job.merged.set_aside
-        self._originals: dict[bytes, Original] = {}
-        self._written_while_held: list[bytes] = []
+    """`_staying`, `_rows` and `_marks` are by the new version's keys. Only written rows have a mark."""
 
-    # Writes that are no plain difference from the last file
-
-    def find_hidden_writes(self) -> Steps[None]:
-        job, space, held = self._job, self._space, self._edit.held
-        if space not in job.old_spaces:
-            return
-        if any(space in each.writes for each in held) and job.origin.is_writable(space):
-            present = yield from rows_in(job.contents.spaces, job.origin, space)
-            keys = yield from keys_written_while_held(held, job.origin, present, space)
-            shown, _ = yield from job.writes_and_file(space)
-            self._written_while_held = [key for key in keys if key not in shown]
-        if space in job.new_spaces and (trimmed := job.completing.trimmed_rows(space, job.origin)):
-            # A file's row may equal a trimmed one that was deleted. Only a written row gets arguments back.
-            present, before = yield from job.present_and_file(space)
-            writes = yield from written_rows(present, before, job.origin, space)
-            rows = {key: present[key] for key in (*writes, *self._written_while_held) if key in present}
-            is_guarded = (
-                self._mode is Mode.MERGE and self._edit.is_held
-            )  # Only a held undo has given them up.
-            needed, optional = (trimmed, []) if is_guarded else ([], trimmed)
-            self._originals = yield from originals_of(rows, needed, optional, job.follower, space)
-        if saved := [each.rows_of(space) for each in self._edit.saved if space in each.writes]:
-            present, _ = yield from job.present_and_file(space)
-            needed, optional = ([], saved) if self._mode is Mode.UNDO else (saved, [])
-            self._originals |= yield from originals_of(present, needed, optional, job.follower, space)
-
-    @property
-    def has_hidden_writes(self) -> bool:
-        from_serving = self._from_serving
-        return any((self._originals, self._written_while_held, from_serving.writes, from_serving.beneath))
-
-    def _uncover_writes(self, present: Rows, before: Rows) -> Steps[list[bytes]]:
-        """A file that has not served makes no write its own. The serving file stands in for it there.
-
-        Return the keys of those writes. The held version has set them aside, and now they have returned.
-        """
-        uncovered = []
-        for key, (written, beneath) in self._from_serving.beneath.items():
-            if self._job.step.is_full_after(None):
-                yield
-            if not are_alike(present.get(key), before.get(key)):
-                continue
-            uncovered.append(key)
-            if written and written.order >= FIRST_WRITTEN_ORDER > present[key].order:
-                present[key] = replace(present[key], order=written.order)
-            if beneath:
-                before[key] = beneath
-            else:
-                before.pop(key, None)
-        return uncovered
-
-    def _take_back_what_an_undo_completed(self, present: Rows) -> Steps[Rows]:
-        """Return the rows that have lost their rates by that, as they were."""
-        rated = Rows()
-        for key, (original, rates) in self._from_serving.incomplete.items():
-            if self._job.step.is_full_after(None):
-                yield
-            self._originals[key] = original
-            if present[key].rates and not rates:
-                rated[key], present[key] = present[key], Row(present[key].order, present[key].body)
-        return rated
-
-    # The merge
+    def __init__(self, job: MergeTask, space: Space) -> None:
+        self._job, self._space, self._mode = job, space, job.mode_in(space)
+        self._is_gone = space not in job.new_spaces
+        self._present, self._rows = Rows(), Rows()
+        self._staying: dict[bytes, _Staying] = {}
+        self._marks: dict[bytes, Mark] = {}
+        self._discarded: list[Write] = []
+        self._kept: dict[bytes, bytes] = {}
+        """The new key of each of the origin's rows that stays, by its key there."""
+        self._files: dict[int, EarlierFile] = {}
+        """The last file under 0, and those of held versions under their numbers."""
+        self._conversion = RowConversion(job, space, {}, {})
 
     def run(self, *, may_keep_its_log: bool) -> Steps[None]:
         job, space, mode = self._job, self._space, self._mode
-        present, before = yield from job.present_and_file(space)
-        if withdrawn := job.withdrawn(space):
-            self._own.withdrawn[space] = withdrawn
-        if space in job.old_spaces and has_ranks(job.origin, space):
-            as_read = (yield from rows_in(job.contents.spaces, job.origin, space)) if withdrawn else present
-            if order := (yield from kept_order(as_read, before)):
-                self._own.ranks[space] = order
-        uncovered = yield from self._uncover_writes(present, before)
-        unrated = yield from self._take_back_what_an_undo_completed(present)
-        writes = yield from written_rows(present, before, job.origin, space, job.served_schema)
-        writes |= {key: present.get(key) for key in (*self._originals, *self._written_while_held)}
-        if self._edit.serving:
-            job.judged[space] = writes
-        if space not in job.new_spaces:
-            yield from self._set_aside(RowConversion(job, space, before, {}), writes, {}, {})
-            job.merged.cut_off.update(item_spaces(job.origin, space) if writes else ())
-            return
+        if space in job.old_spaces:
+            self._present = yield from rows_in(job.contents.spaces, job.origin, space)
+        if not self._is_gone:
+            file = yield from job.new_file_rows(space)
+            self._conversion = RowConversion(job, space, file, (yield from self._const_rows()))
+        for number, each in {0: job.edit.last_file, **job.edit.held_files}.items():
+            self._files[number] = yield from self._earlier_file(each)
 
-        file = yield from job.new_file_rows(space)
-        conversion = RowConversion(job, space, before, file, (yield from self._const_rows()))
-        rows = yield from self._rows_beneath_the_writes(conversion, present)
-        keeps_all = mode is Mode.KEEP and job.origin.is_writable(space)
-        followed = yield from self._follow(conversion, writes | present if keeps_all else writes)
-        yield from self._note_what_an_undo_gave(conversion, followed, present)
-        if mode is not Mode.REPLACE:
-            yield from self._put_on_top(conversion, rows, followed)
-        if mode is Mode.UNDO and (withdrawn or job.undoing.touches(space)):
-            written = {key for key, _ in followed.values()}
-            yield from job.undoing.bring_back(space, rows, file, written, conversion.row)
-        yield from self._add_writes_that_serve(rows, file)
-        # A held version that keeps the entries keeps their file too, beside which a deletion leaves no trace.
-        hides_deletions = mode is Mode.KEEP and self._edit.is_held
-        returned = (
-            followed[key][0]
-            for key in uncovered
-            if key in followed and (followed[key][1] or not hides_deletions)
-        )
-        yield from job.undoing.note_returned(space, returned, rows, file)
-        yield from self._set_aside(conversion, writes, followed, rows)
-        if unrated and rates_table(job.schema, space):  # A later undo is to give those rates back after all.
-            self._own.writes.setdefault(space, {}).update(unrated)
-            self._own.trimmed.setdefault(space, {}).update(dict.fromkeys(unrated, True))
-        yield from self._lay_out(conversion, rows, present, followed, may_keep_its_log=may_keep_its_log)
+        writes = yield from self._writes()
+        yield from self._sort_out(writes)
+        if not self._is_gone:
+            self._rows = dict(self._conversion.file)
+            if mode is Mode.KEEP:
+                yield from self._keep_unwritten_rows(writes)
+            if mode is Mode.UNDO and job.edit.undo:
+                yield from self._bring_back(job.edit.undo)
+            yield from self._put_on_top()
+            if mode is Mode.KEEP:
+                yield from self._write_what_differs()
+        yield from self._set_aside()
+        yield from self._lay_out(may_keep_its_log=may_keep_its_log)
+
+    # What it starts from
 
     def _const_rows(self) -> Steps[Rows]:
         job, space = self._job, self._space
         if not job.has_const_rows(space):
             return {}
-        given = yield from rows_in(self._edit.given.base, job.schema, space)
+        given = yield from rows_in(job.edit.given.base, job.schema, space)
         return {key: row for key, row in given.items() if job.is_const(space, key)}
 
-    def _rows_beneath_the_writes(self, conversion: RowConversion, present: Rows) -> Steps[Rows]:
-        rows = (yield from self._rows_of_what_is_new()) if self._mode is Mode.KEEP else dict(conversion.file)
-        if self._mode in (Mode.MERGE, Mode.UNDO):
-            yield from ranking.keep_insertion_orders(conversion, rows, present)
-        rows |= conversion.const_rows
-        return rows
+    def _earlier_file(self, file: Catalog) -> Steps[EarlierFile]:
+        has_rows = file.schema.can_hold(self._space)
+        return EarlierFile(file.schema, (yield from rows_in(file.base, file.schema, self._space)) if has_rows else {})
 
-    def _rows_of_what_is_new(self) -> Steps[Rows]:
-        """Return the rows that a version which keeps the present entries takes from its own document."""
-        job, space = self._job, self._space
-        rows = yield from rows_in(self._edit.given.base, job.schema, space)
-        if not job.is_in_both(space):
-            return rows
-        cells = rows.items() if is_a_meter(space) else ()
-        return {key: row for key, row in cells if items.numbers_in(key)[-1] >= job.origin.capacity(space)}
-
-    def _follow(self, conversion: RowConversion, layer: Mapping[bytes, Row | None]) -> Steps[Followed]:
-        """Convert the rows that go on top. Those that cannot follow are left out, and may be misfits."""
-        job, space = self._job, self._space
-        followed: dict[bytes, tuple[bytes, Row | None]] = {}
-        if self._mode is Mode.REPLACE and not conversion.file:
-            return followed
-        taken: dict[bytes, Row | None] = {}
-        were_filled, are_filled = self._edit.filled.get(space, {}), Filled()
-        self._own.filled.pop(space, None)
-        parameters = parameters_of(job.schema, space)
-        added = parameters - parameters_of(job.origin, space) if layer else set()
-        for key, row in layer.items():
-            if job.step.is_full_after(row.body if row else None):
+    def _writes(self) -> Steps[list[Write]]:
+        """List each row's last write: first those with a row, in the order of the rows."""
+        job, space, present = self._job, self._space, self._present
+        marks = (yield from job.recorded.written_keys(space)) if space in job.old_spaces else {}
+        writes: dict[bytes, Write] = {}
+        for key in (*present, *sorted(marks.keys() - present.keys())) if marks else ():
+            if job.step.is_full_after(None):
                 yield
+            # Of a const entry, only rates can be written.
+            if key in marks and (job.origin.is_writable(space) or (key in present and present[key].rates)):
+                writes[key] = Write(job.follower, key, present.get(key), marks[key], 0, key)
+        for held in (yield from job.recorded.held_writes(space)):
+            if job.step.is_full_after(None):
+                yield
+            writes[held.key_in_log] = self._as_it_was_made(held)
+        return list(writes.values())
+
+    def _as_it_was_made(self, held: HeldWrite) -> Write:
+        """Take a held write in its own shape, unless the origin's copy has parts that that shape lacks."""
+        job, (key, original, schema) = self._job, held
+        row, copy = original.row, self._present.get(key)
+        if row and copy:
+            order = max(row.order, copy.order)  # An insert into either version ranks as an insert.
+            if job.follower_from(job.origin, to=schema).trims(self._space, copy):
+                return Write(job.follower, key, replace(copy, order=order), WRITTEN, original.version, key)
+            row = replace(row, order=order)
+        return Write(job.follower_from(schema), original.key, row, WRITTEN, original.version, key)
+
+    # Which writes stay
+
+    def _sort_out(self, writes: list[Write]) -> Steps[None]:
+        job = self._job
+        for write in writes:
+            if job.step.is_full_after(write.row.body if write.row else None):
+                yield
+            if self._is_gone or self._gives_way(write) or not self._follows(write):
+                self._discarded.append(write)
+            if len(job.merged.misfits) >= MOST_MISFITS_NAMED:
+                return
+
+    def _gives_way(self, write: Write) -> bool:
+        """A file does not change a row that it leaves as it was beneath the write."""
+        undo, has_changed = self._job.edit.undo, self._conversion.file_has_changed
+        if self._mode is Mode.MERGE:
+            beneath = self._files.get(write.held_version)  # If that version is forgotten, the write stays.
+            is_new = has_changed(write, self._files[0])
+            return is_new and beneath is not None and (not write.held_version or has_changed(write, beneath))
+        return self._mode is Mode.REPLACE or bool(undo and write.mark.restored_in > undo.withdraws_after)
+
+    def _follows(self, write: Write) -> bool:
+        job, space, follower = self._job, self._space, write.follower
+        try:
+            new_key = self._conversion.key(follower, write.key)
+            row = self._conversion.row(follower, new_key, write.row)
+            if (rival := self._staying.get(new_key)) and rival.row:
+                raise CannotFollowError("the table's keys cannot tell it from another row")
+        except MeaningLostError as error:
+            if write.row:
+                job.merged.lost_meanings.setdefault(space.name, str(error))
+            return False
+        except CannotFollowError as error:
+            if write.row and self._mode is not Mode.UNDO and follower.origin.is_writable(space):
+                job.note_unfit_row(follower.origin, space, write.key, write.row, error)
+            return False
+        if write.row and write.row.rates and (why := follower.why_rates_are_lost(space)):
+            job.merged.lost_meanings.setdefault(space.name, why)
+        const = self._conversion.const_rows.get(new_key)
+        if const and not (row and row.rates):
+            return False
+        if const and write.row and write.row.body != const.body:
+            self._discarded.append(write)
+        self._staying[new_key] = _Staying(write, row)
+        return True
+
+    def _keep_unwritten_rows(self, writes: list[Write]) -> Steps[None]:
+        """Start from the origin's other rows. The new version's own document fills only what is new."""
+        job, space, conversion = self._job, self._space, self._conversion
+        given = yield from rows_in(job.edit.given.base, job.schema, space)
+        if job.is_in_both(space):
+            cells = given.items() if is_a_meter(space) else ()
+            given = {k: row for k, row in cells if items.numbers_in(k)[-1] >= job.origin.capacity(space)}
+        self._rows, written = given, {write.key_in_origin for write in writes}
+        taken = {key for key, staying in self._staying.items() if staying.row}
+        for key, row in self._present.items() if job.origin.is_writable(space) else ():
+            if job.step.is_full_after(row.body):
+                yield
+            if key in written or len(job.merged.misfits) >= MOST_MISFITS_NAMED:
+                continue
             try:
-                original = self._originals.get(key)
-                filled = (
-                    original.filled if original else filled_in(were_filled, key, row.body) if row else set()
-                )
-                new_key, new_row = conversion.row(key, row, filled, original)
-                job.note_lost_meaning(space, row)
-                new_key = self._from_serving.new_keys.get(key, new_key)
-                if taken.get(new_key) and new_row:
+                if (new_key := conversion.key(job.follower, key)) in taken:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
-                if not taken.get(new_key):
-                    followed[key], taken[new_key] = (new_key, new_row), new_row
-                unwritten = parameters - parameters_of(original.follower.origin, space) if original else added
-                if new_row and (names := unwritten | (filled & parameters)):
-                    note_filled(are_filled, names, new_key, new_row.body)
+                self._rows[new_key] = conversion.row(job.follower, new_key, row) or row
+                self._kept[key] = new_key
+                taken.add(new_key)
+                if row.rates and (why := job.follower.why_rates_are_lost(space)):
+                    job.merged.lost_meanings.setdefault(space.name, why)
             except MeaningLostError as error:
-                job.note_lost_meaning(space, row, error)
+                job.merged.lost_meanings.setdefault(space.name, str(error))
             except CannotFollowError as error:
-                if row and self._must_follow(conversion, key):
-                    job.note_unfit_row(space, key, row, error)
-                    if len(job.merged.misfits) >= MOST_MISFITS_NAMED:
-                        break
-        if are_filled and self._mode is not Mode.REPLACE:
-            self._own.filled[space] = are_filled
-        return followed
+                job.note_unfit_row(job.origin, space, key, row, error)
 
-    def _must_follow(self, conversion: RowConversion, key: bytes) -> bool:
-        if not self._job.origin.is_writable(self._space) or self._mode in (Mode.REPLACE, Mode.UNDO):
-            return False
-        if key in self._from_serving.overruled:
-            return False
-        return self._mode is Mode.KEEP or not self._gives_way(conversion, key)
+    # Undoing
 
-    def _gives_way(self, conversion: RowConversion, key: bytes) -> bool:
-        return key not in self._from_serving.upheld and conversion.file_has_changed(key)
-
-    def _note_what_an_undo_gave(
-        self, conversion: RowConversion, followed: Followed, present: Rows
-    ) -> Steps[None]:
-        space, mode = self._space, self._mode
-        for key in followed if mode in (Mode.KEEP, Mode.UNDO) else ():
-            if self._job.step.is_full_after(None):
+    def _bring_back(self, undo: Undo) -> Steps[None]:
+        """Add each row's last discarded write. One that cannot follow still hides the earlier ones."""
+        job, space, conversion = self._job, self._space, self._conversion
+        settled = set(self._staying)
+        for write in self._discarded:
+            with contextlib.suppress(CannotFollowError):
+                if not self._gives_way(write):
+                    settled.add(conversion.key(write.follower, write.key))
+        deletions: dict[bytes, _Staying] = {}
+        for age, write in self._earlier_writes(undo):
+            if job.step.is_full_after(write.row.body if write.row else None):
                 yield
-            if mode is Mode.KEEP and key in self._edit.revived.get(space, ()):
-                note_row(self._own.revived, space, *followed[key])
-            is_completed = mode is Mode.UNDO and key in self._originals
-            spares_it = is_completed or (mode is Mode.UNDO and conversion.file_has_changed(key))
-            if spares_it or is_noted(self._edit.spared, space, key, present.get(key)):
-                note_row(self._own.spared, space, *followed[key])
-            if is_completed or is_noted(self._edit.completed, space, key, present.get(key)):
-                note_row(self._own.completed, space, *followed[key])
-
-    def _put_on_top(self, conversion: RowConversion, rows: Rows, followed: Followed) -> Steps[None]:
-        job, mode, added = self._job, self._mode, []
-        for key, (new_key, row) in followed.items():
-            if job.step.is_full_after(None):
-                yield
-            is_in_a_file = key in conversion.before or new_key in conversion.file
-            if mode is Mode.MERGE and is_in_a_file and self._gives_way(conversion, key):
-                continue
-            if key in self._from_serving.overruled:
-                continue
-            if row is None:
-                rows.pop(new_key, None)
-                continue
-            if new_key not in rows:
-                added.append(new_key)
-            rows[new_key] = row
-        capacity = job.capacity(self._space)
-        if len(rows) > capacity and added and mode is not Mode.UNDO:
-            job.note_overfull(self._space, rows)
-        elif len(rows) > capacity:  # The rows that were written last go.
-            for key in sorted(added, key=lambda key: rows[key].order)[capacity - len(rows) :]:
-                del rows[key]
-
-    def _add_writes_that_serve(self, rows: Rows, file: Rows) -> Steps[None]:
-        """Put the serving version's writes on the rows that have none on top. Others get only their rates."""
-        job, space = self._job, self._space
-        returned, is_ranked = [], has_ranks(job.schema, space)
-        for key, row in self._from_serving.writes.items():
-            if job.step.is_full_after(None):
-                yield
-            is_written = differs_from_file(rows.get(key), file.get(key), is_ranked=is_ranked)
-            if self._mode is Mode.MERGE and not is_written:
-                rows.pop(key, None)
-                rows.update({key: row} if row else {})
-                if row and (added := self._from_serving.added_parameters):
-                    note_filled(self._own.filled.setdefault(space, {}), added, key, row.body)
-            elif row and row.rates and key in rows and not rates_table(job.origin, space):
-                rows[key] = replace(rows[key], rates=row.rates)
-            else:
-                continue
-            returned.append(key)
-        if returned and len(rows) > job.capacity(space):
-            job.note_overfull(space, rows)
-        yield from job.undoing.note_returned(space, returned, rows, file)
-
-    def _set_aside(
-        self, conversion: RowConversion, writes: Differences, followed: Followed, rows: Rows
-    ) -> Steps[None]:
-        """Keep for an undo each write that is discarded or trimmed, or that the new file makes too."""
-        job, space, file = self._job, self._space, conversion.file
-        aside, trimmed, discarded = Differences(), dict[bytes, bool](), 0
-        trimming = Trimming(job.origin, job.schema, space) if followed else None
-        filled = self._edit.filled.get(space, {})
-        is_ranked = space in job.new_spaces and has_ranks(job.schema, space)
-        for key, written in writes.items():
-            if job.step.is_full_after(None):
-                yield
-            if key in followed:
-                new_key, row = followed[key]
-                is_whole = written is None or row is None or written.rates == row.rates
-                const = conversion.const_rows.get(new_key)
-                is_whole &= const is None or (written is not None and written.body == const.body)
-                kept = rows.get(new_key)
-                if row and kept and not row.rates and kept is not file.get(new_key):
-                    kept = replace(kept, rates=None)  # Any that it has have just come back.
-                is_there = are_alike(row, kept)
-                stays = is_whole and is_there
-                differs = differs_from_file(rows.get(new_key), file.get(new_key), is_ranked=is_ranked)
-                if (
-                    is_there
-                    and written
-                    and trimming
-                    and trimming.trims(written, filled_in(filled, key, written.body))
-                ):
-                    trimmed[key] = differs
-                elif stays and differs:
+            with contextlib.suppress(CannotFollowError):
+                if (new_key := conversion.key(write.follower, write.key)) in deletions and write.row:
+                    self._staying[new_key] = deletions.pop(new_key)
+                if new_key in settled:
                     continue
-            else:
-                stays = written is None and not has_again(job, space, key, rows)
-            aside[key] = written
-            discarded += not stays
-        if aside:
-            self._own.writes[space] = aside
-        if aside and filled:
-            self._own.were_filled[space] = filled
-        if trimmed:
-            self._own.trimmed[space] = trimmed
-        if discarded:
-            job.merged.discarded[space.name] += discarded
+                settled.add(new_key)
+                staying = _Staying(write, conversion.row(write.follower, new_key, write.row), age)
+                # A deletion comes back only if there is a row for it to delete.
+                if new_key not in conversion.const_rows or (staying.row and staying.row.rates):
+                    (self._staying if write.row or new_key in conversion.file else deletions)[new_key] = staying
 
-    def _lay_out(
-        self,
-        conversion: RowConversion,
-        rows: Rows,
-        present: Rows,
-        followed: Followed,
-        *,
-        may_keep_its_log: bool,
-    ) -> Steps[None]:
+    def _earlier_writes(self, undo: Undo) -> Iterator[tuple[int, Write]]:
+        space = self._space
+        for age, (number, each) in enumerate(self._job.earlier_rows, 1):
+            follower, marks = self._job.follower_from(each.schema), each.marks.get(space, {})
+            for key, row in each.writes.get(space, {}).items():
+                mark = marks.get(key, WRITTEN)
+                if number == undo.number or mark.restored_in <= undo.withdraws_after:
+                    yield age, Write(follower, key, row, mark)
+
+    def _give_back_what_was_trimmed(self) -> Steps[set[bytes]]:
+        """Give rows the rates and arguments that they had in the restored version. Return their keys."""
+        job, space, conversion, completed = self._job, self._space, self._conversion, set[bytes]()
+        for number, each in reversed(job.earlier_rows):
+            follower = job.follower_from(each.schema)
+            for key, whole in each.untrimmed.get(space, {}).items():
+                if job.step.is_full_after(whole.body):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    staying = self._staying.get(new_key := conversion.key(follower, key))
+                    is_unchanged = staying and 0 < staying.write.mark.trimmed_in <= number
+                    if staying and staying.row and is_unchanged and new_key not in completed:
+                        row = conversion.row(follower, new_key, whole) or whole
+                        job.merged.restored_rows += bool(row.rates and not (staying.row.rates or staying.age))
+                        staying.row = replace(staying.row, body=row.body, rates=row.rates)
+                        completed.add(new_key)
+        return completed
+
+    # The new rows
+
+    def _put_on_top(self) -> Steps[None]:
+        job, space, rows = self._job, self._space, self._rows
+        completed = (yield from self._give_back_what_was_trimmed()) if self._mode is Mode.UNDO else set()
+        rows |= self._conversion.const_rows
+        self._leave_out_what_has_no_room()
+        for key, staying in self._staying.items():
+            if job.step.is_full_after(None):
+                yield
+            write, row, mark = staying.write, staying.row, self._mark_for(staying)
+            if staying.age:
+                job.merged.restored_rows += not are_alike(row, rows.get(key))
+                job.merged.own_rows.rows.add(space, key, row := row and replace(row, cell=None), mark)
+            elif row and key in completed:
+                job.merged.own_rows.rows.untrimmed.setdefault(space, {})[key] = row
+            if row and write.key_in_origin is not None:
+                self._kept[write.key_in_origin] = key
+            if row:
+                rows[key] = row
+            else:
+                rows.pop(key, None)
+            self._marks[key] = mark
+
+    def _leave_out_what_has_no_room(self) -> None:
+        """An undo does without the rows that were discarded first, and then those that were written last."""
+        job, rows, staying = self._job, self._rows, self._staying
+        added = [key for key, each in staying.items() if each.row and key not in rows]
+        count = len(rows) + len(added) - sum(key in rows for key, each in staying.items() if not each.row)
+        if (surplus := count - job.capacity(self._space)) <= 0 or not (added or self._kept):
+            return
+        if self._mode is not Mode.UNDO:
+            job.note_overfull(self._space, count)
+            return
+        added.sort(key=lambda key: (staying[key].age, (staying[key].row or rows[key]).order))
+        self._discarded += [each.write for each in map(staying.pop, added[-surplus:]) if not each.age]
+
+    def _mark_for(self, staying: _Staying) -> Mark:
+        """Return a write's mark in the new version. What it loses on its way there is set aside."""
+        job, space, write = self._job, self._space, staying.write
+        mark = write.mark
+        if write.row and write.follower.trims(space, write.row):
+            job.set_aside_in(write.follower.origin).untrimmed.setdefault(space, {})[write.key] = write.row
+            mark = replace(mark, trimmed_in=mark.trimmed_in or job.edit.number)
+            if write.row.rates and not (staying.age or (staying.row and staying.row.rates)):
+                job.merged.discarded[space.name] += 1
+        if staying.age and job.merged.set_aside.is_a_restore:
+            mark = replace(mark, restored_in=job.edit.number)
+        return mark
+
+    def _write_what_differs(self) -> Steps[None]:
+        """Record as written whatever a version that keeps the entries has otherwise than its file."""
+        job, rows, file = self._job, self._rows, self._conversion.file
+        for key in (*rows, *(key for key in file if key not in rows)):
+            if job.step.is_full_after(None):
+                yield
+            is_own = key not in self._marks and key not in self._conversion.const_rows
+            if is_own and not are_alike(rows.get(key), file.get(key)):
+                self._marks[key] = WRITTEN
+                job.merged.own_rows.rows.add(self._space, key, rows.get(key), WRITTEN)
+
+    def _set_aside(self) -> Steps[None]:
         job, space = self._job, self._space
+        for write in self._discarded:
+            if job.step.is_full_after(None):
+                yield
+            job.set_aside_in(write.follower.origin).add(space, write.key, write.row, write.mark)
+            if self._is_missed(write):
+                job.merged.discarded[space.name] += 1
+
+    def _is_missed(self, write: Write) -> bool:
+        """Say whether a discarded write is counted. It is not if the new version is as it would make it."""
+        conversion, rows = self._conversion, self._rows
+        if write.row is None:
+            files = (self._files.get(number) for number in {0, write.held_version})
+            hid_a_row = any(each and conversion.row_beneath(write, each) for each in files)
+            return hid_a_row and conversion.has_again(write, rows)
+        if not rows:
+            return True
+        try:
+            key = conversion.key(write.follower, write.key)
+            row = conversion.row(write.follower, key, write.row)
+        except CannotFollowError:
+            return True
+        const = conversion.const_rows.get(key)
+        is_whole = row and row.rates == write.row.rates and (const is None or const.body == write.row.body)
+        return not (is_whole and are_alike(row, rows.get(key)))
+
+    def _lay_out(self, *, may_keep_its_log: bool) -> Steps[None]:
+        job, space, rows, present = self._job, self._space, self._rows, self._present
+        if self._is_gone:
+            return layout.leave_out(job, space)
         successors, is_rekeyed = Successors(), job.follower.is_rekeyed(space)
         if is_rekeyed or rates_table(job.schema, space):
-            successors = yield from layout.successors_of(conversion, present, followed, rows)
+            successors = yield from layout.successors_of(self._conversion, present, self._kept, rows)
         if is_rekeyed:
             job.merged.successors[space.name] = successors
-        if self._edit.mode is Mode.REPLACE or job.merged.misfits:
-            return
+        if job.edit.mode is Mode.REPLACE or job.merged.misfits:
+            return None
         if self._mode is not Mode.REPLACE:
-            yield from ranking.rank(conversion, rows, present)
+            yield from ranking.rank(self._conversion, rows, present, self._files[0])
         if rates_table(job.schema, space):
             yield from layout.keep_buckets(job, rows, present, successors)
         if may_keep_its_log and job.schema.is_writable(space) and rows == present:
             shortcuts.keep_as_it_is(job, space)
-        else:
-            yield from layout.cut_off(job, space, rows)
+            return (yield from layout.correct_marks(job, space, self._marks))
+        return (yield from layout.cut_off(job, space, rows, self._marks))

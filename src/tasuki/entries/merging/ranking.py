@@ -5,56 +5,52 @@ import contextlib
 from msgspec.structs import replace
 
 from tasuki.entries.comparing import has_ranks, kept_order
-from tasuki.entries.edits import Mode
+from tasuki.entries.edits import Mode, Ranks
 from tasuki.entries.items import FIRST_WRITTEN_ORDER
-from tasuki.entries.merging.conversion import RowConversion
+from tasuki.entries.merging.conversion import EarlierFile, RowConversion
 from tasuki.entries.merging.job import MergeTask
-from tasuki.entries.rows import Row, Rows, Steps, are_alike
+from tasuki.entries.rows import Row, Rows, Steps
+from tasuki.entries.schema import Schema
 from tasuki.p4.key_conversion import CannotFollowError
 
 
-def keep_insertion_orders(conversion: RowConversion, rows: Rows, present: Rows) -> Steps[None]:
-    """An inserted row that both files give alike keeps its order, as in a space that stays as it is."""
-    for key, given in conversion.before.items():
-        if conversion.job.step.is_full_after(None):
-            yield
-        row = present.get(key)
-        if row is None or row.order < FIRST_WRITTEN_ORDER or not are_alike(row, given):
-            continue
-        if not conversion.file_has_changed(key):
-            new_key = conversion.key(key)
-            rows[new_key] = replace(rows[new_key], order=row.order)
-
-
-def rank(conversion: RowConversion, rows: Rows, present: Rows) -> Steps[None]:
-    """Put the new rows in order. If that may not be their file's, note that the order before them was."""
+def rank(conversion: RowConversion, rows: Rows, present: Rows, last_file: EarlierFile) -> Steps[None]:
+    """Put the new rows in order, and record that order if it is not their file's."""
     job, space = conversion.job, conversion.space
+    is_ranked = has_ranks(job.schema, space)
     if job.edit.mode is not Mode.KEEP:
-        yield from _put_in_order(job, rows, (yield from _ranks(conversion, rows, present)))
-    if has_ranks(job.schema, space) and (
-        space in job.edit.kept or (yield from kept_order(rows, conversion.file))
-    ):
-        job.merged.set_aside.ranks.setdefault(space, [])
+        ranks = (yield from _ranks(conversion, rows, present, last_file)) if is_ranked else conversion.file
+        yield from _put_in_order(job, rows, ranks)
+    if is_ranked and (order := (yield from kept_order(rows, conversion.file))):
+        job.merged.ranks.keys[space] = order
 
 
-def _ranks(conversion: RowConversion, rows: Rows, present: Rows) -> Steps[Rows]:
-    """Return the rows that define the order: the present rows, unless the file reorders or adds rows."""
+def _ranks(conversion: RowConversion, rows: Rows, present: Rows, last_file: EarlierFile) -> Steps[Rows]:
+    """Return the rows that define the order: the present rows, unless the file reorders or adds rows.
+
+    For an undo they are the restored version's.
+    """
     job, space, file = conversion.job, conversion.space, conversion.file
-    if job.edit.mode is Mode.UNDO:
-        keys = yield from job.undoing.restored_order(space, file)
-        return {key: Row(order, b"") for order, key in enumerate(keys)} or file
-    if not has_ranks(job.schema, space) or space not in job.old_spaces:
-        return file
-    now, earlier = Rows(), Rows()
-    for old, new in ((present, now), (conversion.before, earlier)):
-        for key, row in old.items():
-            if job.step.is_full_after(None):
-                yield
-            with contextlib.suppress(CannotFollowError):
-                if row.order < FIRST_WRITTEN_ORDER:
-                    new[conversion.key(key)] = row
+    if job.edit.undo:
+        ranks = job.edit.undo.ranks or Ranks(job.schema)
+        restored = {key: Row(order, b"") for order, key in enumerate(ranks.keys.get(space, ()))}
+        return (yield from _not_inserted(conversion, ranks.schema, restored)) or file
+    now = yield from _not_inserted(conversion, job.origin, present)
+    earlier = yield from _not_inserted(conversion, *last_file)
     adds_none = all(key in now for key, row in rows.items() if row.order < FIRST_WRITTEN_ORDER)
     return now if adds_none and list(earlier) == list(file) else file
+
+
+def _not_inserted(conversion: RowConversion, schema: Schema, rows: Rows) -> Steps[Rows]:
+    """Return those of another version's rows that nobody has inserted, by their new keys."""
+    found, follower = Rows(), conversion.job.follower_from(schema)
+    for key, row in rows.items():
+        if conversion.job.step.is_full_after(None):
+            yield
+        with contextlib.suppress(CannotFollowError):
+            if row.order < FIRST_WRITTEN_ORDER:
+                found[conversion.key(follower, key)] = row
+    return found
 
 
 def _put_in_order(job: MergeTask, rows: Rows, ranks: Rows) -> Steps[None]:

@@ -4,30 +4,24 @@ from collections import Counter
 from itertools import chain
 
 from tasuki.entries import items
-from tasuki.entries.comparing import Differences, follows_unchanged, has_ranks, unconverted_items
+from tasuki.entries.comparing import follows_unchanged, unconverted_items
 from tasuki.entries.edits import Mode
 from tasuki.entries.items import ItemChange, ItemKind, Space
 from tasuki.entries.merging.job import MergeTask
-from tasuki.entries.merging.reviving import note_row
+from tasuki.entries.written import Writes, marks_of
 from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
 from tasuki.entries.rows import SESSIONS, Items, Row, Steps, are_alike, is_a_meter, item_spaces, rates_table
 
 
-def stays_as_it_is(job: MergeTask, space: Space) -> bool:
+def may_keep_its_log(job: MergeTask, space: Space) -> bool:
     """Say whether the new version could use a space's items, and any later write to them, unchanged."""
     edit, origin, schema = job.edit, job.origin, job.schema
     if edit.mode is Mode.REPLACE or space not in job.old_spaces or space not in job.new_spaces:
         return False
-    if schema.is_owned(space) and not origin.is_owned(
-        space
-    ):  # Only an owned table is sure to have no writes.
+    if schema.is_owned(space) and not origin.is_owned(space):
         return False
     old, new = item_spaces(origin, space), item_spaces(schema, space)
     if old != new[: len(old)] or (space == SESSIONS and old != new):
-        return False
-    if space in edit.revived or space in edit.spared or space in edit.completed:
-        return False
-    if space in edit.filled and origin.added_params != schema.added_params:
         return False
     if not schema.is_writable(space) and not rates_table(schema, space):
         return False
@@ -39,17 +33,25 @@ def stays_as_it_is(job: MergeTask, space: Space) -> bool:
     return job.merged.cut_off.isdisjoint(sources) and all(map(job.follower.changes_nothing, old))
 
 
-def has_the_same_file(job: MergeTask, space: Space) -> bool:
-    """Say whether the new file gives the new version just the rows that the last file gave the latest."""
-    edit, schema = job.edit, job.schema
-    if job.undoing.touches(space) or (space in edit.kept and has_ranks(schema, space)):
+def only_the_file_can_change_it(job: MergeTask, space: Space) -> bool:
+    """Say whether a space has no held write, nothing that an undo would change, and no order of its own."""
+    edit = job.edit
+    if space in job.held_spaces or any(each.touches(space) for _, each in job.earlier_rows):
         return False
+    if edit.undo and edit.undo.is_a_restore:
+        return False
+    return not any(each and space in each.keys for each in (edit.last_ranks, edit.undo and edit.undo.ranks))
+
+
+def has_the_same_file(job: MergeTask, space: Space) -> bool:
+    """Say whether the new file gives the new version just the rows that the last file gave the origin."""
+    edit, schema = job.edit, job.schema
     if job.has_const_rows(space):
         return False
     if not schema.is_writable(space):  # Const entries are the program's.
         spaces = item_spaces(schema, space)
-        return all(edit.given.base.get(each) == job.latest.base.get(each) for each in spaces)
-    file, last_file = edit.file_of(space), edit.last_file_of(space)
+        return all(edit.given.base.get(each) == job.recorded.catalog.base.get(each) for each in spaces)
+    file, last_file = edit.file, edit.last_file
     if file is last_file and follows_unchanged(schema, job.origin, space):
         return True
     before = unconverted_items(last_file, job.origin, space)
@@ -60,7 +62,7 @@ def keep_as_it_is(job: MergeTask, space: Space) -> None:
     kept = item_spaces(job.origin, space)
     for each in kept:
         job.merged.result.spaces[each] = job.contents.spaces[each]
-        if base := job.latest.base.get(each):
+        if base := job.recorded.catalog.base.get(each):
             job.base[each] = base
     job.merged.cut_off.update(item_spaces(job.schema, space)[len(kept) :])
     if _is_large(job, space):
@@ -78,35 +80,35 @@ def can_be_patched(job: MergeTask, space: Space) -> bool:
     edit = job.edit
     if not _is_large(job, space) or rates_table(job.schema, space) or job.has_const_rows(space):
         return False
-    if edit.mode is Mode.KEEP or edit.file_of(space) is not edit.given or job.undoing.touches(space):
+    if edit.mode is Mode.KEEP or edit.file is not edit.given:
         return False
-    before = unconverted_items(edit.last_file_of(space), job.origin, space)
-    return before is not None and before.get(space, {}) == job.latest.base.get(space, {})
+    before = unconverted_items(edit.last_file, job.origin, space)
+    return before is not None and before.get(space, {}) == job.recorded.catalog.base.get(space, {})
 
 
 def patch(job: MergeTask, space: Space) -> Steps[bool]:
-    """Merge only the rows that the file changes. If they would be too many, do nothing, and return False."""
+    """Merge only the rows that the file changes. If that will not do, change nothing and return False."""
     given, present, merged = job.edit.given.base.get(space, {}), job.contents.spaces[space], job.merged
     before, file, changed = dict[bytes, bytes](), dict[bytes, bytes](), set[bytes]()
-    for held, opened in zip(unshared(job.latest.base.get(space, {}), given), (before, file), strict=True):
+    for held, opened in zip(unshared(job.recorded.catalog.base.get(space, {}), given), (before, file), strict=True):
         yield from open_in_steps(held, opened)
     for keys in chain(keys_that_differ(before, file), keys_that_differ(file, before)):
         changed.update(keys)
         yield
-    rows, aside, changes, discarded = present.copy(), Differences(), list[ItemChange](), 0
+    if not changed.isdisjoint(job.contents.spaces.get(marks_of(space), ())):
+        return False
+    written = (yield from job.recorded.logged_keys(space)) if changed else set()
+    rows, aside, changes, discarded = present.copy(), Writes(), list[ItemChange](), 0
     for key in sorted(changed):
         now, was, wanted = (_row_in(held, key) for held in (present, before, file))
         if job.step.is_full_after(present.get(key)):
             yield
-        is_written, is_as_wanted = not are_alike(now, was), are_alike(now, wanted)
-        if is_written and job.edit.mode is Mode.UNDO:
-            note_row(merged.set_aside.spared, space, key, now)
-            if not is_as_wanted:
-                changes.append(ItemChange(key, present.get(key), wanted is None))
-                continue
-        if is_written:
+        if key in written and job.edit.mode is Mode.UNDO:
+            changes.append(ItemChange(key, present.get(key), wanted is None))
+            continue
+        if key in written:
             aside[key] = now
-            discarded += not is_as_wanted
+            discarded += bool(now or was) and not are_alike(now, wanted)
         if wanted:
             rows[key] = file[key]
         else:
@@ -119,7 +121,7 @@ def patch(job: MergeTask, space: Space) -> Steps[bool]:
     if given:
         job.base[space] = given
     if aside:
-        merged.set_aside.writes[space] = aside
+        job.set_aside_in(job.origin).writes[space] = aside
     if changes:
         merged.rewritten[space] = changes
     return True
