@@ -1,11 +1,11 @@
 """0.6.0 did not note which arguments were written to a held version. No undo guesses that."""
 
 import pytest
+from tasuki.entries.written_arguments import note_of, notes_of
 
 from tasuki.entries import Catalog, Contents, Schema, items
 from tasuki.entries.edits import EntriesEdit, Merged, Mode, SetAside
 from tasuki.entries.rows import Row
-from tasuki.entries.written_arguments import note_of, notes_of
 from tasuki.p4 import Call, Masked
 from tests.entries.test_following import SPACE, schema
 from tests.support.merging import merged

@@ -1,13 +1,14 @@
 """Reads a file's rows as a version would have them. The file may be for another program."""
 
 import contextlib
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Iterable
 
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.following import Follower
-from tasuki.entries.items import FIRST_WRITTEN_ORDER, ItemKind, Space
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, ItemKind, Space
+from tasuki.entries.packed import unshared
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -15,12 +16,12 @@ from tasuki.entries.rows import (
     Row,
     Rows,
     Steps,
-    are_alike,
     item_spaces,
     rows_in,
 )
 from tasuki.entries.schema import Schema
 from tasuki.p4.key_conversion import CannotFollowError
+
 
 def file_rows(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
     """Return the rows of a file that a version can hold. The file may be for another program."""
@@ -71,3 +72,22 @@ def kept_order(rows: Rows, file: Rows) -> Steps[list[bytes]]:
             return keys
         last = file[key].order
     return []
+
+
+def keys_beside(catalog: Catalog, others: Iterable[Catalog]) -> Steps[dict[Space, set[bytes]]]:
+    """Return the keys of other versions' rows as a catalog spells them, but for those in its base."""
+    found, step = defaultdict[Space, set[bytes]](set), items.WorkSlice(10 * ITEMS_IN_A_STEP)
+    for other in others:
+        follower = Follower(other.schema, catalog.schema)
+        for space in filter(catalog.schema.can_hold, other.base):
+            own, held = unshared(catalog.base.get(space, {}), other.base[space])
+            keys = set[bytes]()
+            for key in held:
+                if step.is_full_after(None):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    keys.update(follower.spellings(space, key))
+            keys.difference_update(own if keys else ())
+            for each in SESSION_SPACES if space in SESSION_SPACES else (space,):
+                found[each] |= keys
+    return {space: keys for space, keys in found.items() if keys}

@@ -10,6 +10,7 @@ import msgspec
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents
 from tasuki.entries.items import ItemChange, Space
+from tasuki.entries.rows import rates_table
 from tasuki.entries.schema import Schema
 from tasuki.entries.written import WrittenRows
 
@@ -33,12 +34,19 @@ class Mode(enum.Enum):
     """Each write stays if it can, and the writes that the undone edits have discarded come back."""
 
 
+class WrittenSets(msgspec.Struct):
+    """Some value sets. The `document` has their members, and the program and the P4Info that declare them."""
+
+    document: bytes
+    names: dict[str, int]
+    """As `Version.written_sets`."""
+
+
 class SetAside(msgspec.Struct, omit_defaults=True):
     """The writes that a version has discarded. An undo to an earlier version brings them back."""
 
     rows: list[WrittenRows] = []
-    value_sets: list[bytes] = []
-    """Documents that have only a program, its P4Info and the members of discarded value sets."""
+    value_sets: list[WrittenSets] = []
     is_a_restore: bool = False
     """Whether the version comes from a backup, or undoes one that does."""
 
@@ -94,6 +102,24 @@ class Undo:
     @property
     def is_a_restore(self) -> bool:
         return self.withdraws_after < self.number or any(each.is_a_restore for _, each in self.undone)
+
+    @property
+    def changes_rows(self) -> bool:
+        """Whether it may give the restored version's file any other row, or another order."""
+        return bool(self.earlier_rows or self.ranks or self.is_a_restore)
+
+    @property
+    def tables(self) -> set[str]:
+        """Name the tables to which it may bring rows back, those of direct meters' rates among them."""
+        names = set[str]()
+        for _, each in self.earlier_rows:
+            for space, rows in each.by_space():
+                rates = rates_table(each.schema, space)
+                names.add(space.name)
+                names.update(
+                    [rates.name] if rates and any(row and row.rates for row in rows.values()) else []
+                )
+        return names
 
     @property
     def earlier_rows(self) -> list[tuple[int, WrittenRows]]:

@@ -86,7 +86,9 @@ def rows_in(spaces: Mapping[Space, Items], schema: Schema, space: Space) -> Step
             yield
         order, body = items.order_in(value), items.body_in(value)
         if body != left_out:
-            rows[key] = _rated(Row(order, body), key, rates, schema.tables[space.name]) if rates else Row(order, body)
+            rows[key] = (
+                _rated(Row(order, body), key, rates, schema.tables[space.name]) if rates else Row(order, body)
+            )
     return rows
 
 
@@ -96,7 +98,11 @@ def row_in(spaces: Mapping[Space, Items], schema: Schema, space: Space, key: byt
     if value is None or (is_a_meter(space) and items.body_in(value) == UNLIMITED):
         return None
     row = Row(items.order_in(value), items.body_in(value))
-    return _rated(row, key, spaces.get(Space(ItemKind.ROW, rates.name), {}), schema.tables[space.name]) if rates else row
+    return (
+        _rated(row, key, spaces.get(Space(ItemKind.ROW, rates.name), {}), schema.tables[space.name])
+        if rates
+        else row
+    )
 
 
 def _rated(row: Row, key: bytes, rates: Items, table: p4.TableSignature) -> Row:

@@ -68,6 +68,10 @@ class WrittenRows(msgspec.Struct, omit_defaults=True):
     def __bool__(self) -> bool:
         return bool(self.writes or self.untrimmed)
 
+    def by_space(self) -> list[tuple[Space, Mapping[bytes, Row | None]]]:
+        """List the `writes`, and then the `untrimmed` rows."""
+        return [*self.writes.items(), *self.untrimmed.items()]
+
     def touches(self, space: Space) -> bool:
         return space in self.writes or space in self.untrimmed
 
@@ -170,7 +174,9 @@ class Recorded:
         return written
 
     def spaces_with_held_writes(self) -> list[Space]:
-        return [noted_space(each) for each, held in self.contents.spaces.items() if held and are_originals(each)]
+        return [
+            noted_space(each) for each, held in self.contents.spaces.items() if held and are_originals(each)
+        ]
 
     def held_writes(self, space: Space) -> Steps[list[HeldWrite]]:
         """List the writes to later versions, which have never served."""
@@ -186,5 +192,7 @@ class Recorded:
 
     def later_schemas(self) -> dict[int, Schema]:
         """Return the schema of each later version that has been written to, by its number."""
-        notes = {msgspec.msgpack.decode(key): each for key, each in self.contents.spaces.get(SCHEMAS, {}).items()}
+        notes = {
+            msgspec.msgpack.decode(key): each for key, each in self.contents.spaces.get(SCHEMAS, {}).items()
+        }
         return {number: Schema.decode(_fact_in(notes[number])) for number in notes if number > self.version}

@@ -12,9 +12,9 @@ from tasuki.entries import Catalog, Contents, ContentsView, ItemChange, ItemKind
 from tasuki.entries.drift import Drift, drift_from
 from tasuki.entries.edits import Merged
 from tasuki.entries.items import ORDER_BITS, encode
-from tasuki.entries.written import Recorded, are_marks
 from tasuki.entries.runs import UpdateRun
 from tasuki.entries.timed import TimedWrites
+from tasuki.entries.written import Recorded, are_marks, noted_space
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import FeedRecord
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
@@ -24,6 +24,7 @@ from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import LogHead, StoredWrites, WriteReceipt
 from tasuki.writes.replaying import log_without, replay
 from tasuki.writes.requests import Repeatable, Write, WriteOutcome
+from tasuki.writes.saved_logs import SavedLog
 from tasuki.writes.two_banks import TwoBanks, shared_tables
 from tasuki.writes.versions import JointTransaction, VersionEntries
 
@@ -129,7 +130,7 @@ class DeploymentWrites:
         coming = {self._coming[0]} if self._coming else set()
         for lineage in (self.logs.keys() | self._opened.keys()) - lineages - coming:
             self._drop(lineage)
-        for origin in self.writes.keys() - set(map(log.origin_of, lineages)):
+        for origin in self.writes.keys() - set(map(log.origin_of, lineages | coming)):
             del self.writes[origin]
         if (origin := log.origin_of(releases[-1].build.lineage) if releases else 0) != self._latest_origin:
             self._latest_origin = origin
@@ -203,7 +204,9 @@ class DeploymentWrites:
             self._opened[lineage] = _Opened(catalog, contents)
         if self.releases is releases:
             versions: dict[tuple[str, int], VersionEntries] = {}
-            serving = {(each.build.catalog, each.build.lineage) for each in releases if each.serial == self._serving}
+            serving = {
+                (each.build.catalog, each.build.lineage) for each in releases if each.serial == self._serving
+            }
             for release in reversed(releases):
                 name, lineage = release.build.catalog, release.build.lineage
                 version = VersionEntries(
@@ -299,9 +302,10 @@ class DeploymentWrites:
         return lineage == version and is_unwritten
 
     def written_spaces(self, version: int) -> set[Space]:
-        """Return the spaces that a version's log has changed."""
+        """Return the spaces that a version's log has changed, or has marks of."""
         records = self._log_of(self.release_of(version).build.lineage)
-        return {space for record in records for space in record.changes}
+        spaces = {space for record in records for space in record.changes}
+        return spaces.union(map(noted_space, filter(are_marks, spaces)))
 
     def _opened_for(self, version: int) -> _Opened:
         return self._opened[self.release_of(version).build.lineage]
@@ -311,7 +315,10 @@ class DeploymentWrites:
 
     def recorded(self, version: int, *, as_a_copy: bool = False) -> Recorded:
         """Return a version's entries and its log. Writes may go on while a copy is read."""
-        contents, records = self._opened_for(version).contents, self._log_of(self.release_of(version).build.lineage)
+        contents, records = (
+            self._opened_for(version).contents,
+            self._log_of(self.release_of(version).build.lineage),
+        )
         contents = contents.copy_to_read() if as_a_copy else contents
         return Recorded(version, self.catalog_of(version), contents, [each.changes for each in records])
 
@@ -339,14 +346,22 @@ class DeploymentWrites:
 
         def has_a_past(space: Space) -> bool:
             """The log has changed it, or could under a version for which its items mean something else."""
-            holders = [other for other in sharing if space.kind is not ItemKind.NOTE and other.can_hold(space)]
+            holders = [
+                other for other in sharing if space.kind is not ItemKind.NOTE and other.can_hold(space)
+            ]
             return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
 
         # The merge has taken in the writes to held versions, so the notes of those end here.
         notes = {space for space in written if space.kind is ItemKind.NOTE and not are_marks(space)}
         # A racing write reaches a shared lineage only in the shape of the version that has it already.
         needs_its_own = bool(merged.cut_off) and lineage != self.latest.build.lineage
-        if notes or needs_its_own or merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
+        if (
+            notes
+            or needs_its_own
+            or merged.rewritten
+            or merged.patched
+            or any(map(has_a_past, merged.cut_off))
+        ):
             records = yield from log_without(self._log_of(lineage), merged.cut_off | notes, merged.patched)
             lineage = self._branch(lineage, schema, records)
             self._opened[lineage] = _Opened(merged.catalog, Contents())
@@ -357,6 +372,15 @@ class DeploymentWrites:
             self._opened[lineage] = _Opened(merged.catalog, contents)
         self._coming = lineage, schema
         return lineage
+
+    def saved_log(self, lineage: int) -> SavedLog:
+        return SavedLog(self.revision, self._log_of(lineage), self.writes.get(log.origin_of(lineage), 0))
+
+    def take_over(self, saved: SavedLog, version: int, schema: Schema) -> int:
+        """Return a lineage with a saved log, for a coming version. Writes must be held meanwhile."""
+        self.revision = max(self.revision, saved.revision)
+        self.writes[version] = saved.writes
+        return self._branch(version, schema, list(saved.records))
 
     def refuse_sessions(self) -> None:
         """Note that the coming version may leave its clones out, and so could not keep a session."""
@@ -370,6 +394,8 @@ class DeploymentWrites:
             self._coming_builds, self._two_banks = [], None
         if coming and coming[0] not in self._lineages_in_use:
             self._drop(coming[0])
+            if log.origin_of(coming[0]) not in map(log.origin_of, self._lineages_in_use):
+                self.writes.pop(log.origin_of(coming[0]), None)
 
     def _log_of(self, lineage: int) -> list[FeedRecord]:
         return [record for record in self._all_records(lineage) if record.changes]

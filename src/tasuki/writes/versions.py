@@ -37,7 +37,15 @@ from tasuki.entries.items import (
 from tasuki.entries.partial import completed, has_more_than_an_action
 from tasuki.entries.rows import rates_table, row_in
 from tasuki.entries.runs import UpdateRun
-from tasuki.entries.written import SCHEMAS, WRITTEN, Original, key_without_a_place, marks_of, note_of, originals_of
+from tasuki.entries.written import (
+    SCHEMAS,
+    WRITTEN,
+    Original,
+    key_without_a_place,
+    marks_of,
+    note_of,
+    originals_of,
+)
 from tasuki.p4.key_conversion import CannotFollowError
 from tasuki.writes.two_banks import TwoBanks, take_room
 
@@ -161,11 +169,15 @@ class JointTransaction:
                 yield from transaction.roll_back(mark)
                 self.size_bytes, self.unlogged_bytes = sizes_before
             elif (overwritten := transaction.fold(mark)) and transaction is own:
-                overwritten = [each for each in overwritten if each[0].kind is not ItemKind.NOTE]
-                self._folded_items += len(overwritten)
-                for space, value in overwritten:
-                    self._count(space, value, -1)
+                self._take_off(overwritten)
         return rejection
+
+    def _take_off(self, overwritten: Iterable[tuple[Space, bytes]]) -> None:
+        """Stop counting the values that later updates of the write have replaced. No note was counted."""
+        for space, value in overwritten:
+            if space.kind is not ItemKind.NOTE:
+                self._folded_items += 1
+                self._count(space, value, -1)
 
     def apply_run(self, run: UpdateRun, first_order: int) -> bool:
         """Apply a whole run at once, if `apply` is sure to reject none of its updates.

@@ -7,9 +7,9 @@ from collections import Counter
 from tasuki import p4
 from tasuki.entries import ItemKind, Schema
 from tasuki.entries.edits import Merged
-from tasuki.entries.written import WrittenRows
 from tasuki.entries.items import WorkSlice
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Steps, is_a_meter, rates_table, spaces_of
+from tasuki.entries.written import WrittenRows
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
 
@@ -39,7 +39,7 @@ def _orphans_in(set_aside: WrittenRows, schema: Schema) -> Steps[Counter[tuple[s
     """Count the rows by the kind and the name of their owner."""
     origin = set_aside.schema
     remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), WorkSlice(ITEMS_IN_A_STEP)
-    for space, writes in (*set_aside.writes.items(), *set_aside.untrimmed.items()):
+    for space, writes in set_aside.by_space():
         is_gone, rates = space not in remaining, rates_table(origin, space)
         if is_gone and is_a_meter(space):
             owner = "Meter", space.name.removeprefix(p4.RATES_PREFIX)

@@ -16,6 +16,7 @@ from finsy.proto import p4r
 from tasuki import p4
 from tasuki.control.p4runtime.switch import TenantSwitch
 from tasuki.control.pacing import Pace
+from tasuki.control.tenants.undoable import rows_an_undo_may_write
 from tasuki.entries import (
     ContentsView,
     DefaultAction,
@@ -26,9 +27,8 @@ from tasuki.entries import (
     TableEntry,
     items,
 )
-from tasuki.entries.written import WrittenRows
-from tasuki.control.tenants.undoable import rows_an_undo_may_write
 from tasuki.entries.updates import Entity
+from tasuki.entries.written import WrittenRows
 from tasuki.errors import NotFoundError, OvertakenError
 from tasuki.p4runtime.strings import (
     FieldTypes,
@@ -156,9 +156,10 @@ def _has_strings(table: p4.TableSignature, types: FieldTypes) -> bool:
 
 
 def _entries_in(written: WrittenRows) -> _Entries:
-    by_space = (*written.writes.items(), *written.untrimmed.items())
-    rows = ((space, key, row) for space, writes in by_space for key, row in writes.items() if row)
-    return written.schema, (items.unpack(space, key, row.body, written.schema.tables) for space, key, row in rows)
+    rows = ((space, key, row) for space, writes in written.by_space() for key, row in writes.items() if row)
+    return written.schema, (
+        items.unpack(space, key, row.body, written.schema.tables) for space, key, row in rows
+    )
 
 
 def _numbers_in(entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:

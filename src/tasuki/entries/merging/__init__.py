@@ -22,6 +22,7 @@ one_space    any other space, row by row: the five rules
 conversion   a write as the new version would have it
 ranking      the order of rows of equal priority
 layout       the merged rows as a base, a log and marks
+restoring    the written rows of a deleted version, or of one in a backup, as a new version's own
 ```
 """
 

@@ -1,8 +1,8 @@
 """Merges each space of a deployment in the cheapest way that is right for it."""
 
+from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.edits import EntriesEdit, Merged
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
-from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import Space
 from tasuki.entries.merging import shortcuts
 from tasuki.entries.merging.job import MergeTask

@@ -79,7 +79,9 @@ class MergeTask:
         comes_into_use = space.name in self.origin.unused and space.name not in self.schema.unused
         return self.origin.is_writable(space) and self.schema.is_writable(space) and not comes_into_use
 
-    def note_unfit_row(self, schema: Schema, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
+    def note_unfit_row(
+        self, schema: Schema, space: Space, key: bytes, row: Row, why: CannotFollowError
+    ) -> None:
         entity = items.unpack(item_spaces(schema, space)[0], key, row.body, schema.tables)
         self.note_misfit(f"{describe(entity, schema)}: {why}")
 

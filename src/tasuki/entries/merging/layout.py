@@ -1,4 +1,4 @@
-"""Turns a space's merged rows into a base, a log and marks, and says which row takes over which row's state."""
+"""Turns a space's merged rows into a base, a log and marks, and says which row gets whose state."""
 
 import contextlib
 from collections.abc import Mapping, Set
@@ -6,10 +6,19 @@ from collections.abc import Mapping, Set
 from msgspec.structs import replace
 
 from tasuki.entries.edits import Successors
-from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, ItemChange, Space
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, ItemChange, Space, WorkSlice
 from tasuki.entries.merging.conversion import RowConversion
 from tasuki.entries.merging.job import MergeTask
-from tasuki.entries.rows import SESSIONS, Items, Rows, Steps, is_a_meter, item_spaces, items_for
+from tasuki.entries.rows import (
+    ITEMS_IN_A_STEP,
+    SESSIONS,
+    Items,
+    Rows,
+    Steps,
+    is_a_meter,
+    item_spaces,
+    items_for,
+)
 from tasuki.entries.written import UNWRITTEN, WRITTEN, Mark, marks_of, note_of
 from tasuki.p4.key_conversion import CannotFollowError
 
@@ -64,12 +73,15 @@ def cut_off(job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, Ma
         if each == space or space == SESSIONS:
             # Compaction can forget a deletion that is in the log, and not one that is a mark.
             if not is_a_meter(space):
-                changes += [ItemChange(key, None, True) for key in written if not (key in held or key in base)]
+                changes += [
+                    ItemChange(key, None, True) for key in written if not (key in held or key in base)
+                ]
             logged = {change.key for change in changes}
         if changes:
             merged.rewritten[each] = changes
     merged.cut_off.update((marks_of(space), *item_spaces(job.origin, space)))
-    yield from _note_marks(job, space, written, logged, {})
+    if changes := (yield from changes_of_marks(written, logged, {})):
+        merged.rewritten[marks_of(space)] = changes
 
 
 def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]]:
@@ -85,20 +97,20 @@ def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]
 def correct_marks(job: MergeTask, space: Space, written: Mapping[bytes, Mark]) -> Steps[None]:
     """Record which rows are `written`, in a space that keeps its log."""
     logged, before = (yield from job.recorded.logged_keys(space)), (yield from job.recorded.marks(space))
-    yield from _note_marks(job, space, written, logged, before)
+    if changes := (yield from changes_of_marks(written, logged, before)):
+        job.merged.rewritten[marks_of(space)] = changes
 
 
-def _note_marks(
-    job: MergeTask, space: Space, written: Mapping[bytes, Mark], logged: Set[bytes], before: Mapping[bytes, Mark]
-) -> Steps[None]:
+def changes_of_marks(
+    written: Mapping[bytes, Mark], logged: Set[bytes], before: Mapping[bytes, Mark]
+) -> Steps[list[ItemChange]]:
     """Give a mark to each row of which the log alone would say something else."""
-    changes, notes = [], dict[Mark, bytes]()
+    changes, notes, step = [], dict[Mark, bytes](), WorkSlice(10 * ITEMS_IN_A_STEP)
     for key in {**written, **before, **dict.fromkeys(sorted(logged - written.keys()))}:
-        if job.step.is_full_after(None):
+        if step.is_full_after(None):
             yield
         mark, implied = written.get(key, UNWRITTEN), WRITTEN if key in logged else UNWRITTEN
         if mark != before.get(key, implied):
             note = None if mark == implied else notes.get(mark) or notes.setdefault(mark, note_of(mark))
             changes.append(ItemChange(key, note, key not in before))
-    if changes:
-        job.merged.rewritten[marks_of(space)] = changes
+    return changes

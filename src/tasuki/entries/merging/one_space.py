@@ -78,7 +78,9 @@ class SpaceMerge:
 
     def _earlier_file(self, file: Catalog) -> Steps[EarlierFile]:
         has_rows = file.schema.can_hold(self._space)
-        return EarlierFile(file.schema, (yield from rows_in(file.base, file.schema, self._space)) if has_rows else {})
+        return EarlierFile(
+            file.schema, (yield from rows_in(file.base, file.schema, self._space)) if has_rows else {}
+        )
 
     def _writes(self) -> Steps[list[Write]]:
         """List each row's last write: first those with a row, in the order of the rows."""
@@ -185,7 +187,7 @@ class SpaceMerge:
 
     def _bring_back(self, undo: Undo) -> Steps[None]:
         """Add each row's last discarded write. One that cannot follow still hides the earlier ones."""
-        job, space, conversion = self._job, self._space, self._conversion
+        job, conversion = self._job, self._conversion
         settled = set(self._staying)
         for write in self._discarded:
             with contextlib.suppress(CannotFollowError):
@@ -204,7 +206,9 @@ class SpaceMerge:
                 staying = _Staying(write, conversion.row(write.follower, new_key, write.row), age)
                 # A deletion comes back only if there is a row for it to delete.
                 if new_key not in conversion.const_rows or (staying.row and staying.row.rates):
-                    (self._staying if write.row or new_key in conversion.file else deletions)[new_key] = staying
+                    (self._staying if write.row or new_key in conversion.file else deletions)[new_key] = (
+                        staying
+                    )
 
     def _earlier_writes(self, undo: Undo) -> Iterator[tuple[int, Write]]:
         space = self._space

@@ -8,9 +8,9 @@ from tasuki.entries.comparing import follows_unchanged, unconverted_items
 from tasuki.entries.edits import Mode
 from tasuki.entries.items import ItemChange, ItemKind, Space
 from tasuki.entries.merging.job import MergeTask
-from tasuki.entries.written import Writes, marks_of
 from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
 from tasuki.entries.rows import SESSIONS, Items, Row, Steps, are_alike, is_a_meter, item_spaces, rates_table
+from tasuki.entries.written import Writes, marks_of
 
 
 def may_keep_its_log(job: MergeTask, space: Space) -> bool:
@@ -90,7 +90,9 @@ def patch(job: MergeTask, space: Space) -> Steps[bool]:
     """Merge only the rows that the file changes. If that will not do, change nothing and return False."""
     given, present, merged = job.edit.given.base.get(space, {}), job.contents.spaces[space], job.merged
     before, file, changed = dict[bytes, bytes](), dict[bytes, bytes](), set[bytes]()
-    for held, opened in zip(unshared(job.recorded.catalog.base.get(space, {}), given), (before, file), strict=True):
+    for held, opened in zip(
+        unshared(job.recorded.catalog.base.get(space, {}), given), (before, file), strict=True
+    ):
         yield from open_in_steps(held, opened)
     for keys in chain(keys_that_differ(before, file), keys_that_differ(file, before)):
         changed.update(keys)

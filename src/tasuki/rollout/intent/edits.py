@@ -7,6 +7,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement
 from tasuki.rollout.counts.counters import carry_set_counts_over
+from tasuki.rollout.intent import comebacks
 from tasuki.rollout.intent.deployments import pause
 from tasuki.rollout.intent.growth import reserve_faults
 from tasuki.rollout.intent.pins import pin_faults
@@ -14,6 +15,7 @@ from tasuki.rollout.intent.ports import check_ports
 from tasuki.rollout.intent.receipts import KEPT_RECEIPTS, forget_receipts, receipt_key
 from tasuki.rollout.intent.releases import retarget
 from tasuki.rollout.intent.tenancy import tenant_of
+from tasuki.rollout.model.deletion_records import Comeback
 from tasuki.rollout.model.deployment_records import (
     Build,
     Deployment,
@@ -28,7 +30,6 @@ from tasuki.rollout.model.inheritance import (
     Inheritance,
     InheritanceChangedError,
     require_inheritance,
-    settle_kept_rows,
 )
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State, Tenant, version_key
@@ -65,6 +66,7 @@ class Edit:
     inheritance: Inheritance | None = None
     rejects: bool = False
     guard: GuardRecord | None = None
+    comeback: Comeback | None = None
 
     @property
     def request(self) -> str:
@@ -80,7 +82,7 @@ class Edit:
             serial,
             self.restores,
             *counts,
-            release.warnings_on_acknowledgement,
+            release.warnings_on_acknowledgement + (self.comeback.warnings if self.comeback else ()),
             self.copy,
         )
 
@@ -109,8 +111,6 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Obstacle(reasons)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
-    if edit.inheritance:
-        settle_kept_rows(state, deployment, edit.inheritance)
     is_held = deployment.paused or edit.pauses
     if reasons := retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
@@ -119,11 +119,13 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         situation.update_deployment(deployment, committed_epoch=build.counter_epoch)
     elif build.counter_epoch < deployment.committed_epoch:  # An undo has called the clearing off.
         situation.update_deployment(deployment, committed_epoch=0)
+    if edit.comeback:
+        comebacks.complete(situation, state.deployments[deployment.id], edit.comeback, edit.author)
     _remember(
         situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
     )
-    if edit.inheritance and edit.inheritance.entries_of < deployment.version and not edit.pauses:
-        return _without_the_saved_config(situation, edit, edit.inheritance)
+    if edit.inheritance and edit.inheritance.entries_of < deployment.version:
+        situation = replace(situation, state=(state := _pass_over(situation, edit, edit.inheritance)))
     return (
         pause(situation, edit.name, edit.author, paused=True, by_an_edit=True)
         if edit.pauses and not deployment.paused
@@ -131,9 +133,9 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     )
 
 
-def _without_the_saved_config(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:
-    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts."""
-    passed_over = pass_over(situation.state, edit.deployment, inheritance.entries_of, edit.entries.last_ranks)
+def _pass_over(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:
+    """Finish an edit that replaces versions which never served. It keeps the counts set in a saved config."""
+    passed_over = pass_over(situation.state, edit.deployment, inheritance.entries_of)
     epochs = {each.counter_epoch for each in passed_over}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
@@ -173,11 +175,11 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
         amends=bool(edit.inheritance and edit.inheritance.amends),
-        carries_writes=edit.entries.carries_writes,
-        kept_files=edit.entries.kept_files,
-        strands_writes=edit.entries.strands_writes,
+        own_rows=edit.entries.own_rows,
+        ranks=edit.entries.ranks,
+        written_sets=edit.entries.written_sets,
+        amended_sets=edit.entries.amended_sets,
         disputed=edit.entries.disputed,
-        notes_arguments=True,
         is_cosmetic=is_cosmetic,
         guard=edit.guard,
     )
