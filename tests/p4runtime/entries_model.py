@@ -1,7 +1,8 @@
-"""What writes, edits and undos do to the entries of `lab.Shape`, as docs/reference/entries.md has it."""
+"""What writes, edits and undos do to the entries of `lab.Shape`, as docs/reference/entries.md has it.
 
-import copy
-from collections.abc import Iterator
+It is written from the manual's sentences, which the docstrings quote, and knows nothing of logs or marks.
+"""
+
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -21,6 +22,10 @@ FIRST_INSERTED = 100
 """The order of an inserted row is at least this."""
 
 
+KEPT, ANYWHERE = 50, -1
+"""The orders of a row from another file. The manual does not say how such rows rank among themselves."""
+
+
 class Row(NamedTuple):
     order: int
     value: int
@@ -30,51 +35,60 @@ class Row(NamedTuple):
 
 
 Table = dict[object, Row]
-Writes = dict[object, Row | None]
 
 
 def does(row: Row | None) -> tuple | None:
     return row and row[1:]
 
 
-@dataclass
+@dataclass(frozen=True)
+class Write:
+    """A row or a deletion, in a `shape`. It was made `over` a version's file, if that had yet to serve."""
+
+    shape: Shape
+    row: Row | None
+    over: "Version | None" = None
+    restored_in: int = 0
+    longer: tuple[tuple[int, Shape, Row], ...] = ()
+    """The row as it was before each version that did without its offset."""
+
+
+Writes = dict[tuple, Write]
+"""By table, key and the key's mask."""
+
+
+@dataclass(eq=False, repr=False)
 class Version:
     """`tables` have its rows but for const ones. `added_offset` is its `added_params`.
 
-    `file` has the rows of the last file as this version would hold them, and `set_aside` the writes that it
-    did not keep, each with the shape that it was made to. A controller's version has an `inherited` file.
+    A controller's version has no file, and inherits that of `file_of`.
     """
 
     shape: Shape
     file: dict[str, Table]
-    tables: dict[str, Table] = field(default_factory=dict)
     added_offset: int | None = None
-    set_aside: tuple[Shape, dict[str, Writes]] | None = None
-    inherited: "Version | None" = None
-    returned: dict[str, set] = field(default_factory=dict)
-    """For an undo, the rows that had been set aside and are written rows again."""
-    trimmed: Table = field(default_factory=dict)
-    """For an undo, the written routes as they were before it did without their offsets."""
-    returned_with_offsets: Table = field(default_factory=dict)
-    """For an undo, the routes that it brought back without their written offsets, as they were."""
-    kept_file: dict[str, Table] = field(default_factory=dict)
-    """The earlier files' rows that it has kept. They stand in for its own file until it serves."""
-    kept_from: dict[str, Table] = field(default_factory=dict)
-    """The same rows, as their own version had them."""
-    filled: dict[object, tuple] = field(default_factory=dict)
-    """What the routes do whose offsets nobody has written, until it serves."""
-    were_filled: dict[object, tuple] = field(default_factory=dict)
-    """The same for the routes that it has set aside."""
-    revived: dict[tuple, tuple | None] = field(default_factory=dict)
-    """By table and key, what the rows do that only an undo has brought back, until it serves."""
-    spared: dict[tuple, tuple | None] = field(default_factory=dict)
-    """The same for all the writes that only an undo has put on top of its file."""
-    completed: dict[object, tuple] = field(default_factory=dict)
-    """What the routes do whose offsets only an undo has given back, until it serves."""
-    withdrawn: dict[str, Writes] = field(default_factory=dict)
-    """The revived rows that it has done without."""
+    file_of: "Version | None" = None
     number: int = 0
-    passes_over: int = 0
+    tables: dict[str, Table] = field(default_factory=dict)
+    written: Writes = field(default_factory=dict)
+    discarded: Writes = field(default_factory=dict)
+    own: Writes = field(default_factory=dict)
+    """The rows that it has written itself, by keeping them or by bringing them back."""
+    completed: dict[tuple, tuple[Write, Write]] = field(default_factory=dict)
+    """Each write to which it has given an offset back, before and after."""
+    ranks: dict[str, Table] = field(default_factory=dict)
+    has_served: bool = False
+    withdraws_after: int | None = None
+    """Only for a restore from a backup, or an undo of one."""
+
+    def __repr__(self) -> str:
+        return f"{self.shape} with {self.file} and the offset {self.added_offset}"
+
+    def again(self) -> "Version":
+        return Version(self.shape, self.file, self.added_offset, self.file_of)
+
+    def cell(self, table: str, key) -> tuple:
+        return table, key, self.shape.route_mask if table == ROUTES else None
 
     def capacity(self, table: str) -> int:
         sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
@@ -110,12 +124,16 @@ class Version:
             return None if self.added_offset is None else row._replace(offset=self.added_offset)
         return row._replace(offset=None) if may_drop else None
 
-    def inherit(self, origin: "Version", *, needs_room: bool = True) -> None:
-        self.inherited = origin = origin.inherited or origin
+    def inherit(self, origin: "Version") -> None:
+        self.file_of = origin = origin.file_of or origin
+        self.file = {}
         for table, rows in origin.file.items():
             found = {k: self.converted(origin.shape, table, k, row, may_drop=True) for k, row in rows.items()}
-            room = self.capacity(table) if needs_room else None
-            self.file[table] = dict([each for each in found.items() if each[1]][:room])
+            self.file[table] = dict([each for each in found.items() if each[1]][: self.capacity(table)])
+
+    def row_beneath(self, table: str, key, write: Write) -> Row | None:
+        source = self.file_of or self
+        return source.file[table].get(key) if source.has_the_key(write.shape, table, key) else None
 
     def has_again(self, table: str, key, rows: Table) -> bool:
         """Say whether it has a row whose deletion cannot follow. A const entry is such a row."""
@@ -123,26 +141,23 @@ class Version:
         const = list(CONST_ROUTES)[self.shape.has_second_key :]  # Their priorities count down to a route's 1.
         return key in ([(a, ANY) for a in const] if is_const else rows)
 
-    @property
-    def with_offsets(self) -> Table:
-        """The routes that it has trimmed or set aside, whose offsets were written."""
-        aside = self.set_aside[1][ROUTES] if self.set_aside and self.set_aside[0].has_offset else {}
+    def put(self, table: str, key, row: Row | None) -> None:
+        self.tables[table] = {k: each for k, each in (self.tables[table] | {key: row}).items() if each}
+
+    def saved(self) -> "Version":
+        """Return it as a backup or a deletion keeps it: with its rows as packets meet them."""
+        copy = self.again()
+        copy.tables = {table: dict(rows) for table, rows in self.tables.items()}
+        copy.written = dict(self.written)
+        return copy
+
+    def saved_writes(self, *, restored_in: int) -> Writes:
         return {
-            k: row for k, row in aside.items() if row and self.were_filled.get(k) != does(row)
-        } | self.trimmed
-
-    def is_ranked(self, table: str) -> bool:
-        return table == RULES or (table == ROUTES and self.shape.has_second_key)
-
-    def writes(self, table: str, serving: "Version | None" = None) -> Writes:
-        """While it is held, a rank is a write only if the `serving` version has ranks too."""
-        rows, file = self.tables[table], self.file[table]
-        is_ranked = self.is_ranked(table) and (serving or self).is_ranked(table)
-        writes: Writes = dict.fromkeys(file.keys() - rows.keys())
-        for key, row in rows.items():
-            if _is_written(row, file.get(key), is_ranked):
-                writes[key] = row
-        return writes
+            self.cell(table, key): Write(self.shape, self.tables[table].get(key), None, restored_in)
+            for (table, key, _), write in self.written.items()
+            if self.has_the_key(write.shape, table, key)
+            and (key in self.tables[table] or key in self.file[table])
+        }
 
     def route_for(self, a: int, b: int) -> int:
         if self.shape.has_const_routes:
@@ -151,9 +166,8 @@ class Version:
         return row.value + (row.offset or 0)
 
     def rules_for(self, a: int) -> set[int]:
-        """Two rows of one order, as two files' can be in an older version, may win either way."""
         hits = [row for (value, mask), row in self.tables[RULES].items() if a & mask == value]
-        return {row.value for row in hits if row.order == min(hits).order} or {0}
+        return {row.value for row in hits if not any(outranks(other, row) for other in hits)} or {0}
 
     def spelt(self, table: str, key, row: Row) -> dict:
         """Return a row as it is written and listed."""
@@ -167,8 +181,8 @@ class Version:
         return spelt
 
 
-def _is_written(row: Row | None, in_the_file: Row | None, is_ranked: bool) -> bool:
-    return does(row) != does(in_the_file) or bool(is_ranked and row and row.order >= FIRST_INSERTED)
+def outranks(one: Row, other: Row) -> bool:
+    return one.order < other.order and (one.order != ANYWHERE or other.order >= FIRST_INSERTED)
 
 
 class RefusedError(Exception):
@@ -177,455 +191,286 @@ class RefusedError(Exception):
 
 @dataclass
 class Change:
-    """One edit of `latest` into `version`, which gets its tables. `keeps` is as `keep_entries`."""
+    """Gives a new `version` its rows. "Every edit starts from the version that serves", the `origin`.
 
-    latest: Version
+    `keeps` is as `keep_entries`. An undo `restores` a version, after which the `undone` ones have served.
+    """
+
+    origin: Version
     version: Version
     keeps: bool | None = None
-    undone: list[Version] | None = None
+    restores: Version | None = None
+    undone: list[Version] = field(default_factory=list)
+    backup: Version | None = None
     discarded: int = 0
     restored: int = 0
-    serving: Version | None = None
-    """Only if a pause holds the latest version back."""
-    written_while_held: frozenset[tuple[str, object]] = frozenset()
-    written_offsets: dict[object, int] = field(default_factory=dict)
-    last_file: dict[str, Table] | None = None
-    """The latest version's, before the serving file has stood in for any of its rows."""
-    uncovered: set[tuple[str, object]] = field(default_factory=set)
-    """The table and the key of each write that a held file had made its own, and that returns."""
-    judged: dict[str, Writes] = field(default_factory=dict)
-    """The latest version's writes, once the change is made."""
 
     @property
-    def stranded(self) -> Writes:
-        """The serving version's written rules, if a version that has not served took their table away."""
-        return self.serving.writes(RULES) if self.serving and not self.latest.capacity(RULES) else {}
-
-    def _uncover_writes(self) -> None:
-        """Where a held file has a write that serves, put the serving file's row in its place."""
-        serving, latest, self.last_file = self.serving, copy.deepcopy(self.latest), self.latest.file
-        for table in KEYS:
-            for key, row in serving.writes(table).items():
-                given = row, serving.file[table].get(key)
-                new = [
-                    each and latest.converted(serving.shape, table, key, each, may_drop=False)
-                    for each in given
-                ]
-                follows = latest.has_the_key(serving.shape, table, key) and [*map(bool, new)] == [
-                    *map(bool, given)
-                ]
-                file = latest.file[table]
-                if follows and does(new[0]) == does(latest.tables[table].get(key)) == does(file.get(key)):
-                    self.uncovered.add((table, key))
-                    if row and row.order >= FIRST_INSERTED > latest.tables[table][key].order:
-                        latest.tables[table][key] = new[0]
-                    latest.file[table] = {k: each for k, each in (file | {key: new[1]}).items() if each}
-        self.latest = latest
-
-    def _withdraw(self) -> None:
-        """Take out the rows that only a held undo has given, unless all entries are kept."""
-        latest, version, serving = copy.deepcopy(self.latest), self.version, self.serving
-        version.withdrawn, version.revived, version.spared = {table: {} for table in KEYS}, {}, {}
-        version.completed = {}
-        for key, offset in self.written_offsets.items():
-            if (row := latest.tables[ROUTES].get(key)) and row.offset == offset:
-                latest.filled.pop(key, None)
-                latest.completed.pop(key, None)
-        noted, latest.revived = latest.revived, {}
-        for (table, key), did in noted.items() if serving else ():
-            row, writes = latest.tables[table].get(key), serving.writes(table)
-            copied = row and serving.converted(latest.shape, table, key, row, may_drop=True)
-            follows = copied if row else serving.has_the_key(latest.shape, table, key)
-            if does(row) != did or (follows and key in writes and does(writes[key]) == does(copied)):
-                continue
-            if self.keeps and (table != RULES or version.capacity(table)):
-                latest.revived[table, key] = did
-                continue
-            version.withdrawn[table][key] = row
-            rows = latest.tables[table] | {key: latest.file[table].get(key)}
-            latest.tables[table] = {key: row for key, row in rows.items() if row}
-        self.latest = latest
-
-    def _was_spared(self, table: str, key) -> bool:
-        did = self.latest.spared.get((table, key), ())
-        return bool(self.serving) and did == does(self.latest.tables[table].get(key))
-
-    def _was_completed(self, table: str, key) -> bool:
-        did = self.latest.completed.get(key, ())
-        return bool(self.serving) and table == ROUTES and did == does(self.latest.tables[table].get(key))
-
-    def _note_what_an_undo_gave(self, table: str, key, row: Row | None) -> None:
-        if (table, key) in self.latest.revived:
-            self.version.revived[table, key] = does(row)
-        is_undo, whole = (
-            self.undone is not None,
-            self._untrimmed(table, key, self.latest.tables[table].get(key)),
-        )
-        is_spared = self._was_spared(table, key) or (
-            is_undo and (whole or self._file_has_changed(table, key))
-        )
-        if is_spared and (self.keeps or is_undo):
-            self.version.spared[table, key] = does(row)
-        if (self.keeps or is_undo) and ((is_undo and whole) or self._was_completed(table, key)):
-            self.version.completed[key] = does(row)
-
-    def _is_overruled(self, table: str, key) -> bool:
-        """A write that nobody made over a held file is judged by the file that serves."""
-        latest, serving = self.latest, self.serving
-        if not (serving and key in serving.writes(table) and latest.has_the_key(serving.shape, table, key)):
-            return False
-        is_carried = self._was_spared(table, key) or latest.kept_from.get(table) == serving.file[table]
-        return is_carried and Change(serving, self.version)._file_has_changed(table, key)
-
-    def _is_upheld(self, table: str, key) -> bool:
-        """A write that the serving file leaves alone cannot come from there if it lacks something."""
-        serving, version = self.serving, self.version
-        if not (serving and (row := serving.writes(table).get(key))):
-            return False
-        direct = Change(serving, version)
-        gains_offset = table == ROUTES and version.shape.has_offset > serving.shape.has_offset
-        is_the_same_row = self.latest.has_the_key(serving.shape, table, key)
-        is_lacking = gains_offset or not direct._converted(table, key, row)
-        return is_the_same_row and is_lacking and not direct._file_has_changed(table, key)
+    def orphans_rows(self) -> bool:
+        """Whether it "removes a table that has written rows", and does not ask for that itself."""
+        has_rows = any(table == RULES and each.row for (table, *_), each in self.origin.written.items())
+        is_guarded = self.keeps is not False and not self.restores
+        return has_rows and is_guarded and not self.version.capacity(RULES)
 
     def make(self) -> None:
-        if self.serving:
-            self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
-        self._withdraw()
-        self.version.returned_with_offsets = {}
-        self.version.were_filled = self.latest.filled if self.serving else {}
-        if self.serving and self.keeps is not False and self.undone is None:
-            self._uncover_writes()
-        latest, version = self.latest, self.version
-        kept = {t: dict([*rows.items()][: version.capacity(t)]) for t, rows in version.kept_file.items()}
-        own_file, version.file, version.filled = version.file, version.file | kept, {}
-        aside = {table: self._merge(table) for table in KEYS}
-        keeps_rules = self.keeps and self.serving and not latest.capacity(RULES)
-        if (
-            (self.stranded or keeps_rules)
-            and version.capacity(RULES)
-            and self.keeps is not False
-            and self.undone is None
-        ):
-            from_serving = Change(self.serving, version, self.keeps)
-            from_serving._merge(RULES)
-            self.discarded += from_serving.discarded
-            version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
-            self.judged[RULES] = self.stranded
-        for table in KEYS if self.serving else ():
-            self._count_again(table)
-        version.file = own_file
-        self.version.set_aside = self.latest.shape, aside
-        trims = self.keeps is not False and latest.shape.has_offset > version.shape.has_offset
-        version.trimmed = {
-            key: row
-            for key, row in latest.writes(ROUTES).items()
-            if row
-            and trims
-            and version.were_filled.get(key) != does(row)
-            and does(version.tables[ROUTES].get(key)) == does(row._replace(offset=None))
-        }
-        if version.passes_over and not version.shape.has_offset:
-            version.trimmed |= self._written_with_offsets()
+        version, restores = self.version, self.restores
+        version.written, version.discarded, version.own, version.completed = {}, {}, {}, {}
+        self.discarded = self.restored = 0
+        if restores:
+            redoes = not restores.has_served and restores.withdraws_after is not None
+            if redoes or any(each.withdraws_after is not None for each in self.undone):
+                version.withdraws_after = restores.withdraws_after if redoes else restores.number
+        for table in KEYS:
+            self._merge(table)
+        if self.backup:
+            self._take_the_backups_rows(self.backup)
+        version.ranks = {table: dict(rows) for table, rows in version.tables.items()}
 
-    def _count_again(self, table: str) -> None:
-        """A write that serves is discarded by each held version that lacks it."""
-        serving, version, rows = self.serving, self.version, self.version.tables[table]
-        for key, row in serving.writes(table).items():
-            is_the_same_row = table == RULES or self.latest.has_the_key(serving.shape, table, key)
-            if is_the_same_row and key in self.judged[table]:
-                continue
-            if row:
-                new = version.converted(serving.shape, table, key, row, may_drop=self.undone is not None)
-                self.discarded += new is None or does(new) != does(rows.get(key))
-            else:
-                self.discarded += version.has_again(table, key, rows)
-
-    def _untrimmed(self, table: str, key, row: Row | None, undone: list[Version] | None = None) -> Row | None:
-        """Return a written row with the offset that an undo took from it. The serving version may have it."""
-        earlier, is_withdrawn = [], key in self.version.withdrawn[ROUTES]
-        for place, each in reversed([*enumerate(self.undone or ())]):
-            if undone is None or place < len(undone):
-                earlier += [{} if is_withdrawn else each.returned_with_offsets, each.with_offsets]
-            is_withdrawn &= key not in each.returned[ROUTES]
-            is_withdrawn |= key in each.withdrawn[ROUTES]
-        if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
-            earlier.append(self.serving.writes(ROUTES))
-        if undone is None and self.version.passes_over:
-            earlier.insert(0, self._written_with_offsets())
-        for trimmed in earlier if table == ROUTES else ():
-            if (whole := trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
-                return row._replace(offset=whole.offset)
-        return None
-
-    def _written_with_offsets(self) -> Table:
-        """Return the routes that serve, with the offsets that were written to a held version."""
-        rows = self.latest.tables[ROUTES]
-        return {k: rows[k]._replace(offset=offset) for k, offset in self.written_offsets.items() if k in rows}
-
-    def _converted(self, table: str, key, row: Row) -> Row | None:
-        return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
-
-    def _followed(self, table: str, key, row: Row) -> Row | None:
-        version, serving = self.version, self.serving
-        is_filled = table == ROUTES and serving and self.latest.filled.get(key) == does(row)
-        is_default = self.keeps is None and self.undone is None
-        is_written = key in self.judged.get(table, ())
-        if is_default and self._was_completed(table, key) and key in serving.tables[table]:
-            row, is_filled = serving.tables[table][key]._replace(order=row.order), False
-            new = version.converted(serving.shape, table, key, row, may_drop=False)
-        elif is_written and (whole := self._untrimmed(table, key, row)):
-            row, shape = whole, replace(self.latest.shape, has_offset=True)
-            new = version.converted(shape, table, key, row, may_drop=not is_default)
-        elif not is_filled:
-            new = self._converted(table, key, row)
-        elif new := version.converted(self.latest.shape, table, key, row, may_drop=True):
-            new = new._replace(offset=version.added_offset or new.offset)
-        if new and new.offset and (is_filled or row.offset is None):
-            version.filled[key] = does(new)
-        return new
-
-    def _file_has_changed(self, table: str, key) -> bool:
-        before, after = self.latest.file[table].get(key), self.version.file[table].get(key)
-        if before is None:
-            return after is not None and self.version.has_the_key(self.latest.shape, table, key)
-        converted = self._converted(table, key, before)
-        return converted is None or does(converted) != does(after)
-
-    def _merge(self, table: str) -> Writes:
-        latest, version, file = self.latest, self.version, self.version.file[table]
-        writes, is_undo = latest.writes(table, self.serving), self.undone is not None
-        writes |= {key: latest.tables[table].get(key) for own, key in self.written_while_held if own == table}
-        self.judged[table] = writes
-        is_gone = table == RULES and not version.capacity(table)
-        rows, on_top, followed = dict(file), writes, {}
-        if self.keeps:
-            is_new = not latest.capacity(table) or (
-                table == SESSIONS and version.shape.clones and not latest.shape.clones
-            )
-            rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
-            if not is_new:
-                last = replace(latest, inherited=None, file=self.last_file or latest.file)
-                (kept := replace(version, file={})).inherit(last, needs_room=False)
-                version.kept_file[table] = kept.file[table]
-                version.kept_from[table] = (latest.kept_from if self.serving else {}).get(
-                    table, last.file[table]
-                )
-        elif self.keeps is None:
-            for key, row in latest.tables[table].items():
-                if row.order >= FIRST_INSERTED and not (key in writes or self._file_has_changed(table, key)):
-                    rows[key] = rows[key]._replace(order=row.order)
-        for key, row in on_top.items():
-            gives_way = self.keeps is False or (
-                self.keeps is None
-                and not is_undo
-                and not self._is_upheld(table, key)
-                and (self._file_has_changed(table, key) or self._is_overruled(table, key))
-            )
-            new = row and self._followed(table, key, row)
-            if new if row else version.has_the_key(latest.shape, table, key):
-                followed[key] = new
-                self._note_what_an_undo_gave(table, key, new)
-                if not gives_way:
-                    rows[key] = new
-            elif row and not (gives_way or is_undo or is_gone):
-                raise RefusedError
+    def _merge(self, table: str) -> None:
+        """The manual: "A deployment's rows are its file with the written rows on top." """
+        version, staying, settled = self.version, {}, set()
+        writes = {cell: each for cell, each in self.origin.written.items() if cell[0] == table}
+        for (_, key, _), write in writes.items():
+            if not self._gives_way(table, key, write):
+                settled.update([key] if version.has_the_key(write.shape, table, key) else [])
+                if followed := self._followed(table, key, write):
+                    staying[key] = followed
+                elif write.row and not self.restores and (table != RULES or version.capacity(table)):
+                    raise RefusedError
+        rows = self._kept_rows(table) if self.keeps else dict(version.file[table])
+        returning = self._returning(table, settled) if self.restores else {}
+        self._make_room(table, rows, staying, returning)
+        for key, write in (staying | {key: write for key, (_, write) in returning.items()}).items():
+            self.restored += key in returning and does(write.row) != does(rows.get(key))
+            rows[key], version.written[version.cell(table, key)] = write.row, write
+            version.own |= {version.cell(table, key): write} if key in returning else {}
         rows = {key: row for key, row in rows.items() if row}
-        returned = self._keep_what_serves(table, rows)
-        while len(rows) > version.capacity(table):
-            if not is_undo:
-                raise RefusedError
-            del rows[max(rows.keys() - file.keys(), key=lambda key: rows[key].order)]
-        returned |= self._uncovered_writes(table, followed, rows)
-        self._bring_back(table, rows, set(followed))
-        version.returned[table] |= returned
-        version.tables[table] = rows if self.keeps else self._ranked(table, rows)
+        for key in {*rows, *version.file[table]} if self.keeps else ():
+            if key not in staying and does(rows.get(key)) != does(version.file[table].get(key)):
+                cell = version.cell(table, key)
+                version.written[cell] = version.own[cell] = Write(version.shape, rows.get(key))
+        version.tables[table] = rows = rows if self.keeps else self._ranked(table, rows)
+        for key, row in rows.items():
+            if write := version.written.get(cell := version.cell(table, key)):
+                version.written[cell] = replace(write, row=row)
+        for cell, write in writes.items():
+            if not (cell[1] in staying and version.has_the_key(write.shape, table, cell[1])):
+                version.discarded[cell] = write
+                self.discarded += self._is_missed(table, cell[1], write)
 
-        aside, still_written = {}, version.writes(table)
-        for key, row in writes.items():
-            stays = row is None and not version.has_again(table, key, rows)
-            stays = does(followed[key]) == does(rows.get(key)) if key in followed else stays
-            self.discarded += not stays
-            if not stays or key not in followed or key not in still_written:
-                aside[key] = row
-        return aside
-
-    def _uncovered_writes(self, table: str, followed: Writes, rows: Table) -> set:
-        file, is_ranked = self.version.file[table], self.version.is_ranked(table)
-        keys = (key for key in followed if (table, key) in self.uncovered)
-        return {key for key in keys if _is_written(rows.get(key), file.get(key), is_ranked)}
-
-    def _keep_what_serves(self, table: str, rows: Table) -> set:
-        """A file that never served has discarded no write, and has made none its own."""
-        serving, version, returned = self.serving, self.version, set()
-        is_default = self.keeps is None and self.undone is None
-        if not (is_default and serving):
-            return returned
-        direct, file, is_ranked = Change(serving, version), version.file[table], version.is_ranked(table)
-        for key, row in (
-            serving.writes(table).items() if table != RULES or self.latest.capacity(table) else ()
-        ):
-            new = row and direct._converted(table, key, row)
-            can_follow = new if row else version.has_the_key(serving.shape, table, key)
-            is_free = not _is_written(rows.get(key), file.get(key), is_ranked)
-            if direct._file_has_changed(table, key):
-                continue
-            has_the_table = table != RULES or version.capacity(table)
-            if row and not new and has_the_table and key not in self.latest.writes(table):
-                raise RefusedError
-            if can_follow and is_free:
-                new = row and direct._followed(table, key, row)
-                rows.pop(key, None)
-                rows.update({key: new} if new else {})
-                returned.update([key] if _is_written(new, file.get(key), is_ranked) else [])
-        return returned
-
-    def _bring_back(self, table: str, rows: Table, decided: set) -> None:
-        version, met = self.version, set()
-        for shape, aside, were_filled, earlier in self._owed(table) if self.undone is not None else ():
-            for key, written in sorted(aside.items(), key=lambda item: item[1].order if item[1] else -1):
-                row = self._untrimmed(table, key, written, earlier) or written
-                own_shape = shape if row is written else replace(shape, has_offset=True)
-                new = row and version.converted(own_shape, table, key, row, may_drop=True)
-                has_room = key in rows or len(rows) < version.capacity(table)
-                if not (new if row else version.has_the_key(shape, table, key)):
-                    continue
-                met.add(key)
-                if key not in decided and (has_room or not row):
-                    if new and new.offset and (row.offset is None or were_filled.get(key) == does(row)):
-                        new = new._replace(offset=version.added_offset or new.offset)
-                        version.filled[key] = does(new)
-                    if new and row.offset and not new.offset and were_filled.get(key) != does(row):
-                        version.returned_with_offsets[key] = row
-                    decided.add(key)
-                    self.restored += does(new) != does(rows.pop(key, None))
-                    rows.update({key: new} if new else {})
-                    if _is_written(new, version.file[table].get(key), version.is_ranked(table)):
-                        version.revived[table, key] = version.spared[table, key] = does(new)
-        is_ranked = version.is_ranked(table)
-        version.returned[table] = {
-            key for key in met if _is_written(rows.get(key), version.file[table].get(key), is_ranked)
-        }
-
-    def _owed(self, table: str) -> Iterator[tuple[Shape, Writes, dict, list[Version]]]:
-        """Yield what the undone edits have set aside, and no undo has brought back for good."""
-
-        def fitting(shape: Shape, keys) -> list:
-            return [key for key in keys if self.version.has_the_key(shape, table, key)]
-
-        shape, own, returned = self.latest.shape, self.version.withdrawn[table], set()
-        withdrawn = {key: (shape, own[key]) for key in fitting(shape, own)}
-        for place, undone in reversed([*enumerate(self.undone)]):
-            shape, aside = undone.set_aside
-            standing = {
-                key for key in fitting(undone.shape, undone.returned[table]) if not withdrawn.pop(key, None)
-            }
-            blocked = returned | withdrawn.keys()
-            yield (
-                shape,
-                {key: row for key, row in aside[table].items() if key not in blocked},
-                undone.were_filled,
-                self.undone[:place],
+    def _gives_way(self, table: str, key, write: Write) -> bool:
+        """The manual: "An edit discards the written rows that its file changes, or all with `keep_entries: false`." """
+        if self.restores:
+            return self._is_withdrawn(write)
+        if self.keeps is None:
+            return all(
+                self._file_has_changed(table, key, write, each) for each in (self.origin, write.over) if each
             )
-            returned, own = returned | standing, undone.withdrawn[table]
-            withdrawn |= {key: (shape, own[key]) for key in fitting(shape, own) if key not in returned}
-        if table == RULES and self.stranded:
-            blocked = returned | withdrawn.keys()
-            yield self.serving.shape, {k: row for k, row in self.stranded.items() if k not in blocked}, {}, []
-        for shape in dict.fromkeys(shape for shape, _ in withdrawn.values()):
-            yield shape, {key: row for key, (own, row) in withdrawn.items() if own == shape}, {}, self.undone
+        return not self.keeps
+
+    def _is_withdrawn(self, write: Write) -> bool:
+        """The manual: "An undo of a restore takes the rows out that came with it." """
+        return self.version.withdraws_after is not None and write.restored_in > self.version.withdraws_after
+
+    def _file_has_changed(self, table: str, key, write: Write, earlier: Version) -> bool:
+        version, before = self.version, earlier.row_beneath(table, key, write)
+        if not version.has_the_key(write.shape, table, key):
+            return before is not None
+        converted = before and version.converted(
+            (earlier.file_of or earlier).shape, table, key, before, may_drop=False
+        )
+        return bool(before and not converted) or does(converted) != does(version.file[table].get(key))
+
+    def _followed(self, table: str, key, write: Write) -> Write | None:
+        """The manual: "Rows follow their table." An undo does without an argument, and gives one back."""
+        version, restores = self.version, self.restores
+        if write.row is None:
+            can_follow = version.has_the_key(write.shape, table, key)
+            return Write(version.shape, None, None, write.restored_in) if can_follow else None
+        if not (row := version.converted(write.shape, table, key, write.row, may_drop=bool(restores))):
+            return None
+        longer = write.longer
+        if write.row.offset is not None and row.offset is None:
+            longer += ((version.number, write.shape, write.row),)
+        followed = Write(version.shape, row, None, write.restored_in, longer)
+        if restores and (whole := self._with_its_offset(table, key, write)):
+            version.completed[version.cell(table, key)] = write, replace(followed, row=whole)
+            return replace(followed, row=whole._replace(order=row.order))
+        return followed
+
+    def _with_its_offset(self, table: str, key, write: Write) -> Row | None:
+        restores = self.restores
+        forms = [(shape, row) for number, shape, row in write.longer if number > restores.number]
+        before, after = restores.completed.get(restores.cell(table, key), (None, None))
+        if before and not restores.has_served and write.longer and write.longer[0][0] <= restores.number:
+            forms.insert(0, (after.shape, after.row))
+        rows = (self.version.converted(shape, table, key, row, may_drop=True) for shape, row in forms)
+        return next(filter(None, rows), None)
+
+    def _kept_rows(self, table: str) -> Table:
+        """The manual: "With `keep_entries: true` the rows stay as they are. The file fills only what is new." """
+        origin, version = self.origin, self.version
+        is_new = not origin.capacity(table) or (
+            table == SESSIONS and version.shape.clones and not origin.shape.clones
+        )
+        rows = dict(version.file[table]) if is_new and not version.file_of else {}
+        for key, row in origin.tables[table].items() if table != RULES or version.capacity(table) else ():
+            if origin.cell(table, key) not in origin.written:
+                if not (converted := version.converted(origin.shape, table, key, row, may_drop=False)):
+                    raise RefusedError
+                rows[key] = converted
+        return rows
+
+    def _returning(self, table: str, settled: set) -> dict[object, tuple[int, Write]]:
+        """The manual: "An undo brings back the rows that were discarded since, unless they were written again later." """
+        version, restores, earlier = self.version, self.restores, dict[object, list[tuple[int, Write]]]()
+        layers = [
+            {c: w for c, w in each.discarded.items() if not self._is_withdrawn(w)} for each in self.undone
+        ]
+        for age, writes in enumerate([*reversed(layers), {} if restores.has_served else restores.own], 1):
+            for (own_table, key, _), write in writes.items():
+                if own_table == table and key not in settled and version.has_the_key(write.shape, table, key):
+                    earlier.setdefault(key, []).append((age, write))
+        returning = {}
+        for key, ((age, last), *_) in earlier.items():
+            has_a_row = key in version.file[table] or any(each.row for _, each in earlier[key])
+            if has_a_row and (followed := self._followed(table, key, last)):
+                if version.withdraws_after is not None:
+                    followed = replace(followed, restored_in=version.number)
+                returning[key] = age, followed
+        return returning
+
+    def _make_room(self, table: str, rows: Table, staying: dict, returning: dict) -> None:
+        """More rows than a table has room for get an edit refused. "An undo discards what does not fit." """
+        aged = {key: (0, write) for key, write in staying.items()} | returning
+        count = sum(map(bool, (rows | {key: write.row for key, (_, write) in aged.items()}).values()))
+        added = sorted(
+            (age, write.row.order, key) for key, (age, write) in aged.items() if write.row and key not in rows
+        )
+        if (surplus := count - self.version.capacity(table)) > 0:
+            if not self.restores:
+                raise RefusedError
+            if any(order < FIRST_INSERTED for _, order, _ in added[-surplus - 1 :]) and len(added) > surplus:
+                raise UnspecifiedError
+            for age, _, key in added[-surplus:]:
+                (returning if age else staying).pop(key)
+
+    def _is_missed(self, table: str, key, write: Write) -> bool:
+        """The manual: "Discarded rows are counted", unless the new version is as they would make it."""
+        version, rows = self.version, self.version.tables[table]
+        if write.row is None:
+            hid_a_row = any(each.row_beneath(table, key, write) for each in (self.origin, write.over) if each)
+            return hid_a_row and version.has_again(table, key, rows)
+        row = version.converted(write.shape, table, key, write.row, may_drop=bool(self.restores))
+        return not row or does(row) != does(rows.get(key))
 
     def _ranked(self, table: str, rows: Table) -> Table:
-        """Rank the file's rows, then those that other files gave, and then the inserted ones."""
-        ranks, given = self.version.file[table], [k for k, row in rows.items() if row.order < FIRST_INSERTED]
-        present = {k: row for k, row in self.latest.tables[table].items() if row.order < FIRST_INSERTED}
-        if (
-            self.keeps is None
-            and list(self.latest.file[table]) == list(ranks)
-            and present.keys() >= set(given)
-        ):
-            ranks = present
-        if self.undone is not None:  # The rows rank as they did in the restored version.
-            had = {k: row for k, row in self.version.tables[table].items() if row.order < FIRST_INSERTED}
-            file = self.version.file[table]
-            is_as_its_file = sorted(had, key=lambda key: had[key].order) == [
-                key for key in file if key in had
-            ]
-            ranks = file if is_as_its_file else had
-        strays = sorted((key for key in given if key not in ranks), key=lambda key: rows[key].order)
-        first = 1 + max((row.order for row in ranks.values()), default=-1)
-        orders = {key: row.order for key, row in ranks.items()} | {k: n for n, k in enumerate(strays, first)}
-        return rows | {key: rows[key]._replace(order=orders[key]) for key in given}
+        """The manual: "The file's rows come first, in its order, then any that other files gave, then inserted ones."
+
+        An undo has the restored version's order. An edit that neither adds nor moves a row keeps the order.
+        """
+
+        def not_inserted(origin: Shape, found: Table) -> Table:
+            fitting = {key: row for key, row in found.items() if self.version.has_the_key(origin, table, key)}
+            return {key: row for key, row in fitting.items() if row.order < FIRST_INSERTED}
+
+        ranks = file = self.version.file[table]
+        given, source = not_inserted(self.version.shape, rows), self.origin.file_of or self.origin
+        if self.restores:
+            had = not_inserted(self.restores.shape, self.restores.ranks[table])
+            in_the_files_order = had.keys() <= file.keys() and not any(
+                a != b and file[a].order < file[b].order and not outranks(had[a], had[b])
+                for a in had
+                for b in had
+            )
+            ranks = file if in_the_files_order else had
+            if not in_the_files_order and given.keys() - had.keys():
+                return rows | {key: row._replace(order=ANYWHERE) for key, row in given.items()}
+        elif self.keeps is None and list(not_inserted(source.shape, source.file[table])) == list(file):
+            present = not_inserted(self.origin.shape, self.origin.tables[table])
+            ranks = present if present.keys() >= given.keys() else file
+        return rows | {
+            key: row._replace(order=ranks[key].order if key in ranks else KEPT) for key, row in given.items()
+        }
+
+    def _take_the_backups_rows(self, backup: Version) -> None:
+        """The manual: "A restore discards the written rows, and has the backup's." """
+        version = self.version
+        version.tables, version.withdraws_after = (
+            {table: dict(rows) for table, rows in backup.tables.items()},
+            -1,
+        )
+        version.written = version.own = backup.saved_writes(restored_in=version.number)
+        version.own = dict(version.own)
+
+
+class UnspecifiedError(Exception):
+    """The manual does not say which of some rows from files an undo does without."""
 
 
 @dataclass
 class Model:
-    """`versions` has each one as it was acknowledged."""
+    """`versions` has every version, under its number less one."""
 
     latest: Version
     serving: Version
     versions: list[Version] = field(default_factory=list)
     is_paused: bool = False
-    served: set[int] = field(default_factory=set)
-    written_while_held: set[tuple[str, object]] = field(default_factory=set)
-    """The table and the key of each write since the serving version began that has left a held file's row."""
-    written_offsets: dict[object, int] = field(default_factory=dict)
-    """The offsets that writes have given since then, if the serving version has no such parameter."""
 
-    def change_to(
-        self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
-    ) -> Change:
-        """An undo of all the versions that are held starts from the one that serves."""
-        latest, written, version.passes_over = self.latest, frozenset(), 0
-        if undone is not None and self.is_paused and len(undone) >= self.held > 0:
-            latest, undone = self.serving, undone[: -self.held]
-            version.passes_over, written = self.held, frozenset(self.written_while_held)
-        if undone is not None and version.number in self.served | {self.serving.number}:
-            version.kept_file, version.kept_from = {}, {}
-        return Change(
-            latest,
-            version,
-            keeps,
-            undone,
-            serving=None if latest is self.serving else self.serving,
-            written_while_held=written,
-            written_offsets=dict(self.written_offsets) if self.held else {},
+    def change_to(self, version: Version, keeps: bool | None = None) -> Change:
+        version.number = len(self.versions) + 1
+        return Change(self.serving, version, keeps)
+
+    def undo_to(self, number: int) -> Change:
+        restored, undone = (
+            self.versions[number - 1],
+            [each for each in self.versions[number:] if each.has_served],
         )
-
-    @property
-    def held(self) -> int:
-        return self.latest.number - self.serving.number
+        return replace(self.change_to(restored.again()), restores=restored, undone=undone)
 
     def acknowledge(self, version: Version) -> None:
-        for passed_over in self.versions[len(self.versions) - version.passes_over :]:
-            passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
-            passed_over.withdrawn = {table: {} for table in KEYS}
-            passed_over.returned_with_offsets = {}
-            passed_over.returned = {table: set() for table in KEYS}
-        if not self.held:
-            self.written_while_held.clear()
-            self.written_offsets.clear()
-        self.served.add(self.serving.number)
         self.latest, version.number = version, len(self.versions) + 1
-        self.versions.append(copy.deepcopy(version))
+        self.versions.append(version)
         if not self.is_paused:
-            self.serving = version
+            self.flip()
 
-    def after(self, verb: int, table: str, key: object, row: Row) -> list[Table] | None:
-        """Return a table in the latest version and in the one that serves after an update, or None."""
+    def flip(self) -> None:
+        self.serving, self.latest.has_served = self.latest, True
+
+    def can_write(self, verb: int, table: str, key: object, row: Row) -> bool:
+        """The manual: "A write goes to the coming version and to those that still serve. It must fit them all." """
         latest, serving = self.latest, self.serving
-        rows, older = dict(latest.tables[table]), dict(serving.tables[table])
-        if (verb == INSERT) == (key in rows):
-            return None
-        if verb == DELETE:
-            del rows[key]
-            if serving.has_the_key(latest.shape, table, key):
-                older.pop(key, None)
-            return [rows, older]
-        rows[key] = row = row._replace(order=rows.get(key, row).order)
-        converted = serving.converted(latest.shape, table, key, row, may_drop=True)
-        if converted is None:
-            return None
-        older[key] = converted._replace(order=older.get(key, row).order)
-        fits = len(rows) <= latest.capacity(table) and len(older) <= serving.capacity(table)
-        return [rows, older] if fits else None
+        if (verb == INSERT) == (key in latest.tables[table]):
+            return False
+        has_room = all(len({*each.tables[table], key}) <= each.capacity(table) for each in (latest, serving))
+        return verb == DELETE or bool(
+            has_room and serving.converted(latest.shape, table, key, row, may_drop=True)
+        )
+
+    def write(self, table: str, key: object, row: Row | None) -> None:
+        """The manual: "A row is written once you insert, modify or delete it, even to what the file has." """
+        latest, serving = self.latest, self.serving
+        row = row and row._replace(order=latest.tables[table].get(key, row).order)
+        latest.put(table, key, row)
+        latest.written[latest.cell(table, key)] = write = Write(latest.shape, row)
+        if serving is latest:
+            return
+        if row:
+            copy, older = (
+                serving.converted(latest.shape, table, key, row, may_drop=True),
+                serving.tables[table].get(key),
+            )
+            is_inserted = row.order >= FIRST_INSERTED
+            serving.put(
+                table,
+                key,
+                copy._replace(order=older.order if older else row.order if is_inserted else ANYWHERE),
+            )
+            order = max(row.order if is_inserted else ANYWHERE, serving.tables[table][key].order)
+            write = (
+                Write(serving.shape, copy) if serving.shape.has_offset > latest.shape.has_offset else write
+            )
+            write = replace(write, row=write.row._replace(order=order))
+        elif serving.has_the_key(latest.shape, table, key):
+            serving.put(table, key, None)
+        serving.written[latest.cell(table, key)] = replace(write, over=latest)

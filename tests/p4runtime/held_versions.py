@@ -8,7 +8,6 @@ edit's verdict or rows, or in what a later undo brings back. For a long run:
 
 import argparse
 import contextlib
-import copy
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -55,8 +54,6 @@ class HeldVersions(Comparison):
 
     def _draw_edit(self) -> Version:
         version = self._draw_version(self._draw_shape())
-        if version.shape.has_offset:  # An edit that gives no value takes a held version's.
-            version.added_offset = self.random.choice([5, 6])
         if self.random.random() < 0.6:
             self._stay_near_the_last_file(version)
         return version
@@ -64,7 +61,7 @@ class HeldVersions(Comparison):
     def _try_an_edit(self) -> bool:
         version = self._draw_edit()
         self.history.append(f"edit {version.shape} {version.file} {version.added_offset}")
-        change, keys = Change(self.model.latest, version), self._keys_of(version)
+        change, keys = self.model.change_to(version), self._keys_of(version)
         expected = {"data_loss"} if self._orphans_rows(change) else set()
         try:
             change.make()
@@ -81,13 +78,12 @@ class HeldVersions(Comparison):
         return bool(answer)
 
     def undo_to_one_that_served(self) -> None:
-        versions, latest = self.model.versions, self.client.deployment(self.switch.name).version
+        latest = self.client.deployment(self.switch.name).version
         place = self.random.choice(
             [n for n, each in enumerate(self._served) if each > latest - KEPT_VERSIONS]
         )
         self.history.append(f"undo to {self._served[place]}")
-        restored = copy.deepcopy(versions[place])
-        (change := Change(self.model.latest, restored, undone=versions[place + 1 :])).make()
+        (change := self.model.undo_to(place + 1)).make()
         self._serve(change, self.client.restore(self.switch.name, self._served[place]))
 
     def _serve(self, change: Change, answer: api.Acknowledgement) -> None:

@@ -3,28 +3,34 @@
 After each step both must give the same rows to a read, and do the same with packets. For a long run:
 
     python -m tests.p4runtime.one_switch --seed 7 --steps 5000 [--shards]
+    python -m tests.p4runtime.one_switch --seed 7 --steps 14 --histories 500
 
+Short histories, each of a new deployment and with few writes, are the cheapest search for a wrong undo.
 With --shards the switches are tiny, and edits cut the tables into two or three shards, or join them again.
 """
 
 import argparse
+import asyncio
 import copy
 import itertools
 import json
 import signal
 import socket
 import tempfile
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random
 
 import grpc
+import msgspec
 import pytest
 
-from tasuki import api
+from tasuki import api, store
+from tasuki.cli.store import _on_store
+from tasuki.control.leading.parcels import parcel_of
 from tasuki.workload import clos
 from tests.p4runtime.conftest import Switch
 from tests.p4runtime.entries_model import (
@@ -38,7 +44,9 @@ from tests.p4runtime.entries_model import (
     Model,
     RefusedError,
     Row,
+    UnspecifiedError,
     Version,
+    outranks,
 )
 from tests.p4runtime.test_keeping import instances, submit
 from tests.p4runtime.test_replication import session
@@ -66,17 +74,23 @@ WIDE_PARAMETERS = (0, 6, 8, 8)
 SHARDS_FABRIC = clos(pods=3, racks=3, planes=2, spines=2, model=replace(TINY, stages=3, reprogram_ms=20))
 
 
+def _by_match(row: dict) -> str:
+    return str(row["match"])
+
+
 class Comparison:
     def __init__(self, switch: Switch, random: Random, *, draws_shards: bool) -> None:
         self._draws_shards, self._choices = draws_shards, CHOICES
         self.switch, self.client, self.random = switch, switch.rig.client, random
         self.history: list[str] = []
+        self._tables = list(KEYS)
         self._numbers = itertools.count(FIRST_INSERTED)
+        self._backup: tuple[bytes, Version] | None = None
         self._repeatable: tuple[dict, str, dict] | None = None
         first = self._draw_version(Shape(wide_parameters=WIDE_PARAMETERS[-1] * draws_shards))
         self.model = Model(first, first)
         switch.deploy(**self._keys_of(first))
-        first.tables = copy.deepcopy(first.file)
+        first.tables, first.ranks = copy.deepcopy(first.file), copy.deepcopy(first.file)
         self.model.acknowledge(first)
         self._controller = switch.primary()
 
@@ -85,6 +99,15 @@ class Comparison:
         weights[self.commit] = 2
         if with_faults:
             weights |= {self.drain: 0.7, self.change_the_leader: 0.5}
+        self._run(weights, steps)
+
+    def run_a_short_history(self, steps: int) -> None:
+        """Edit only a few parts of the program, so that writes and files meet the same rows often."""
+        self._choices = {name: CHOICES[name] for name in self.random.sample(list(CHOICES), 3)}
+        weights = {self.write: 40, self.edit: 22, self.undo: 18, self.pause_or_resume: 10, self.commit: 3}
+        if self.random.random() < 0.25:
+            weights |= {self.back_up_or_restore: 16, self.delete_and_undelete: 1}
+        self._tables = self.random.choice([[ROUTES], [RULES], list(KEYS)])
         self._run(weights, steps)
 
     def run_with_a_table_that_comes_and_goes(self, rounds: int) -> None:
@@ -111,14 +134,18 @@ class Comparison:
         latest, serving = self.model.latest, self.model.serving
         listed = self.client.entries(self.switch.name).table_entries
         for table in (ROUTES, RULES):
-            rows = sorted(latest.tables[table].items(), key=lambda item: item[1].order)
-            expected = [latest.spelt(table, key, row) for key, row in rows]
             found = [row for row in listed if row["table"] == table]
-            if table == ROUTES:
-                found, expected = (
-                    sorted(each, key=lambda row: str(row["match"])) for each in (found, expected)
+            expected = [(latest.spelt(table, key, row), row) for key, row in latest.tables[table].items()]
+            assert sorted(found, key=_by_match) == sorted((each for each, _ in expected), key=_by_match), (
+                found,
+                expected,
+            )
+            if table == RULES:
+                ranked = [row for _, row in sorted(expected, key=lambda each: found.index(each[0]))]
+                assert not any(outranks(b, a) for a, b in itertools.combinations(ranked, 2)), (
+                    found,
+                    expected,
                 )
-            assert found == expected, (found, expected)
         sessions = [
             each.clone_session_entry.replicas[0].instance for each in self._controller.read(session(0))
         ]
@@ -135,16 +162,20 @@ class Comparison:
 
     def write(self) -> None:
         model, random, number = self.model, self.random, next(self._numbers)
-        tables = [table for table in KEYS if model.latest.capacity(table)]
+        tables = [table for table in self._tables if model.latest.capacity(table)]
         if not tables:
             return
         table = random.choice(tables)
         key, row = random.choice(model.latest.keys(table)), self._draw_row(table, model.latest.shape, number)
         row = row._replace(has_metadata=table == SESSIONS)
+        if (files := [each.file[table].get(key) for each in model.versions[-3:]]) and random.random() < 0.3:
+            given, shape = random.choice(files), model.latest.shape
+            if given and model.latest.converted(shape, table, key, given, may_drop=False):
+                row = row._replace(value=given.value, offset=row.offset and (given.offset or row.offset))
         sensible = [MODIFY, DELETE, DELETE] if key in model.latest.tables[table] else [INSERT]
         verb = random.choice([*sensible * 4, INSERT, MODIFY, DELETE])
         self.history.append(f"write {verb} {table} {key} {row}")
-        expected = model.after(verb, table, key, row)
+        expected = model.can_write(verb, table, key, row)
 
         def outcome() -> str | None:
             """An older version still closes for a moment, and its bank takes room throughout a pause."""
@@ -158,19 +189,7 @@ class Comparison:
         answer = eventually(outcome)
         if answer == "OK":
             assert expected, "it should have been refused"
-            model.serving.tables[table], model.latest.tables[table] = expected[1], expected[0]
-            latest = replace(model.latest, file=model.latest.file | model.latest.kept_file)
-            if table == ROUTES:
-                model.written_offsets.pop(key, None)
-                if verb != DELETE and latest.shape.has_offset > model.serving.shape.has_offset:
-                    model.written_offsets[key] = row.offset
-            model.written_while_held.discard((table, key))
-            held = model.versions[len(model.versions) - model.held :]
-            has_returned = any(key in each.returned[table] for each in held)
-            if (has_returned or key in latest.writes(table, model.serving)) and model.serving.has_the_key(
-                latest.shape, table, key
-            ):
-                model.written_while_held.add((table, key))
+            model.write(table, key, None if verb == DELETE else row)
 
     def _try_write(self, verb: int, table: str, key, row: Row, idempotency_key: str) -> str:
         """Return why it was refused, if it was."""
@@ -215,19 +234,15 @@ class Comparison:
     def _orphans_rows(self, change: Change) -> bool:
         """Say whether a change that is otherwise sound removes a table with written rows."""
         try:
-            (change := copy.deepcopy(change)).make()
+            change.make()
         except RefusedError:
             return False
-        has_written_rows = any(
-            any(each.writes(RULES).values()) for each in (change.latest, change.serving) if each
-        )
-        return has_written_rows and change.keeps is not False and not change.version.capacity(RULES)
+        return change.orphans_rows
 
     def _refuse_by_a_test(self, change: Change, keys: dict) -> None:
         """Send every other edit first with tests, of which the model says that only the last fails."""
         if len(self.model.versions) % 2:
             return
-        change = copy.deepcopy(change)
         try:
             change.make()
         except RefusedError:
@@ -251,7 +266,7 @@ class Comparison:
         )
         self.history.append(f"commit {version.shape} reconciles={keeps}")
         if keeps:
-            version.inherit(self.model.latest)
+            version.inherit(self.model.serving)
         action = Set.RECONCILE_AND_COMMIT if keeps else Set.VERIFY_AND_COMMIT
         program = json.dumps(version.shape.program()).encode()
         if self._orphans_rows(self.model.change_to(version, keeps)):
@@ -280,8 +295,33 @@ class Comparison:
         versions = self.model.versions
         number = self.random.randint(max(1, len(versions) - 5), len(versions))
         self.history.append(f"undo to {number} of {len(versions)}")
-        change = self.model.change_to(copy.deepcopy(versions[number - 1]), undone=versions[number:])
-        self._change(change, lambda: self.client.restore(self.switch.name, number))
+        with suppress(UnspecifiedError):
+            self._change(self.model.undo_to(number), lambda: self.client.restore(self.switch.name, number))
+
+    def back_up_or_restore(self) -> None:
+        model, state = self.model, self.switch.rig.cluster.state.path
+        if self._backup is None or self.random.random() < 0.2:
+            self.history.append("back up")
+            parcel = asyncio.run(parcel_of(_on_store(state, store.read_store), self.switch.name))
+            self._backup = msgspec.json.encode(parcel), model.serving.saved()
+            return
+        self.history.append("restore")
+        parcel, saved = self._backup
+        (change := replace(model.change_to(saved.again(), keeps=False), backup=saved)).make()
+        answer = self.client.restore_from_backup(self.switch.name, parcel)
+        assert answer.discarded_rows == change.discarded, (answer, change.discarded)
+        self._acknowledge(change.version)
+
+    def delete_and_undelete(self) -> None:
+        self.history.append("delete and undelete")
+        saved, name = self.model.serving.saved(), self.switch.name
+        self._controller.close()
+        self.client.delete(name)
+        self.client.wait_until_live(name, self.client.undelete(name).version)
+        saved.written, saved.ranks = saved.saved_writes(restored_in=0), copy.deepcopy(saved.tables)
+        self.model, self._repeatable = Model(saved, saved), None
+        self.model.acknowledge(saved)
+        self._controller = self.switch.primary()
 
     def _change(self, change: Change, send: Callable[[], api.Acknowledgement]) -> None:
         try:
@@ -293,11 +333,15 @@ class Comparison:
         answer = send()
         assert (answer.discarded_rows, answer.restored_rows) == (change.discarded, change.restored), (
             answer,
-            change,
+            change.discarded,
+            change.restored,
         )
-        self.model.acknowledge(change.version)
+        self._acknowledge(change.version)
+
+    def _acknowledge(self, version: Version) -> None:
+        self.model.acknowledge(version)
         if not self.model.is_paused:
-            self.client.wait_until_live(self.switch.name, answer.version)
+            self.client.wait_until_live(self.switch.name, version.number)
 
     def pause_or_resume(self) -> None:
         model = self.model
@@ -306,7 +350,7 @@ class Comparison:
         (self.client.pause if model.is_paused else self.client.resume)(self.switch.name)
         if not model.is_paused:
             self.client.wait_until_live(self.switch.name, len(model.versions))
-            model.serving = model.latest
+            model.flip()
 
     def _draw_shape(self) -> Shape:
         changed = self.random.sample(list(self._choices), self.random.randrange(4))
@@ -381,19 +425,35 @@ def comparison(rig, seed: int, *, draws_shards: bool = False, kind=Comparison) -
         yield kind(Switch(rig, "switch", rig.vni(), host, stack), Random(seed), draws_shards=draws_shards)
 
 
+def run_short_histories(rig, seeds: Iterable[int], steps: int) -> None:
+    for seed in seeds:
+        try:
+            with comparison(rig, seed) as both:
+                both.run_a_short_history(steps)
+        except Exception as error:
+            error.add_note(f"The seed was {seed}.")
+            raise
+        finally:
+            rig.client.delete("switch")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=1000)
     parser.add_argument("--shards", action="store_true")
+    parser.add_argument("--histories", type=int, help="Run this many short ones, from the seed on.")
     options = parser.parse_args()
     Controller.stream_lasts_s = None  # A long run would otherwise lose its primary.
     with (
         tempfile.TemporaryDirectory() as folder,
         running_rig(Path(folder), fabric=SHARDS_FABRIC if options.shards else FABRIC) as rig,
-        comparison(rig, options.seed, draws_shards=options.shards) as both,
     ):
-        both.run(options.steps, with_faults=True)
+        if options.histories:
+            run_short_histories(rig, range(options.seed, options.seed + options.histories), options.steps)
+        else:
+            with comparison(rig, options.seed, draws_shards=options.shards) as both:
+                both.run(options.steps, with_faults=True)
     print(f"The cluster and the model agree after each of {options.steps} steps.")
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from tests.p4runtime import one_register
 from tests.p4runtime.held_versions import HeldVersions
-from tests.p4runtime.one_switch import comparison
+from tests.p4runtime.one_switch import comparison, run_short_histories
 from tests.p4runtime.racing_writes import Race
 from tests.p4runtime.test_keeping import submit
 from tests.support.cluster import running_rig
@@ -24,6 +24,10 @@ def test_reads_and_packets_agree_with_one_switch_after_every_step(rig, seed):
 def test_written_rows_agree_with_one_switch_while_held_versions_remove_their_table(rig, seed):
     with comparison(rig, seed) as both:
         both.run_with_a_table_that_comes_and_goes(4)
+
+
+def test_short_histories_of_writes_edits_undos_and_restores_agree_with_one_switch(rig):
+    run_short_histories(rig, range(8), steps=14)
 
 
 @pytest.mark.parametrize("seed", range(3, 6))

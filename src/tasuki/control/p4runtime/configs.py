@@ -155,7 +155,7 @@ async def _submit(
     repeatable: Repeatable | None,
 ) -> None:
     context, leader, before = switch.context, switch.leader, switch.deployment
-    origin = inheritance_of_next(leader.state, before).entries_of
+    origin = inheritance_of_next(leader.state, before, has_a_file=False).entries_of
     rewrite = partial(
         with_config,
         await leader.blobs.get(switch.document(before.version)),

@@ -43,7 +43,9 @@ class _Basis(NamedTuple):
     @classmethod
     def of(cls, state: State, submission: Submission) -> "_Basis":
         known = submission.own_deployment(state)
-        inheritance = inheritance_of_next(state, known, submission.restores, amends=submission.amends)
+        inheritance = inheritance_of_next(
+            state, known, submission.restores, amends=submission.amends, has_a_file=submission.has_a_file
+        )
         return (
             cls(known.id, inheritance, state.strings.get(known.id)) if known else cls(None, inheritance, None)
         )

@@ -41,6 +41,7 @@ class Inheritance:
     """The version whose entries, settings and key changes it starts from."""
     amends: bool = False
     """Whether it only adds settings to the latest version, whose presets are then the `restored_presets`."""
+    has_a_file: bool = True
 
     @classmethod
     def of(cls, build: Build) -> "Inheritance":
@@ -60,12 +61,18 @@ class Inheritance:
 
 
 def inheritance_of_next(
-    state: State, deployment: Deployment | None, restores: int | None = None, *, amends: bool = False
+    state: State,
+    deployment: Deployment | None,
+    restores: int | None = None,
+    *,
+    amends: bool = False,
+    has_a_file: bool = True,
 ) -> Inheritance:
     """Return what a deployment's next version would take over, if it were acknowledged now.
 
     Entries come from the version that serves, which gets every write. They come from the latest version only
-    if none serves, if the next version only amends the latest, or if a clearing is owed.
+    if none serves, if a clearing is owed, or if a controller's version overtakes it. That version brings no
+    file, and so must not take away the one that is rolling out.
 
     A clearing that a controller has committed is owed through any pause or save, and only an undo calls it
     off.
@@ -87,11 +94,18 @@ def inheritance_of_next(
         inheritance = Inheritance(counter_epoch=epoch)
     # Tasuki 0.3.0 forgot even the record of a version that still served.
     origin = state.versions.get(version_key(deployment.id, serving.version)) if serving else None
-    entries_of = latest.version if origin is None or amends or (clears and not restored) else origin.number
+    builds_on_latest = amends or not (has_a_file or deployment.paused) or (clears and not restored)
+    entries_of = latest.version if origin is None or builds_on_latest else origin.number
     restored_presets = restored.given_presets if restored else None
     if amends:  # The latest version may be an undo that has not flipped.
         restored_presets = latest.build.given_presets
-    return replace(inheritance, entries_of=entries_of, restored_presets=restored_presets, amends=amends)
+    return replace(
+        inheritance,
+        entries_of=entries_of,
+        restored_presets=restored_presets,
+        amends=amends,
+        has_a_file=has_a_file,
+    )
 
 
 def require_inheritance(state: State, name: str, restores: int | None, expected: Inheritance | None) -> None:
@@ -99,5 +113,10 @@ def require_inheritance(state: State, name: str, restores: int | None, expected:
     deployment = state.named(name)
     if expected is None or deployment is None:
         return
-    if inheritance_of_next(state, deployment, restores, amends=expected.amends) != expected:
+    if (
+        inheritance_of_next(
+            state, deployment, restores, amends=expected.amends, has_a_file=expected.has_a_file
+        )
+        != expected
+    ):
         raise InheritanceChangedError(f"The rollout of {name} went on during this edit. Send it again.")
