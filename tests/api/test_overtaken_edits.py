@@ -6,7 +6,6 @@ import pytest
 
 from tests.api.test_entries import LAST, row
 from tests.api.test_history import written
-from tests.support.known_issues import expect_once_mended, known_issue
 
 SPARE = "spare"
 
@@ -28,10 +27,7 @@ def spare_rows(client) -> dict[int, int]:
     return {each["match"]["key"]: each["action_params"]["to"] for each in found if "match" in each}
 
 
-@pytest.mark.parametrize(
-    "keeps_entries",
-    [True, pytest.param(False, marks=known_issue("After a replacement, no row comes from what serves."))],
-)
+@pytest.mark.parametrize("keeps_entries", [True, False])
 def test_a_written_row_outlasts_an_overtaken_edit_that_removed_its_table(app, keeps_entries):
     client = app.client
     client.wait_until_live("app", client.apply("app", with_a_spare_table(app)).version)
@@ -42,10 +38,9 @@ def test_a_written_row_outlasts_an_overtaken_edit_that_removed_its_table(app, ke
     client.stop_cluster()  # No version flips in a stopped cluster.
     client.resume("app")
     client.apply("app", with_a_spare_table(app))
-    expect_once_mended(spare_rows(client) == {1: 9})
+    assert spare_rows(client) == {1: 9}
 
 
-@known_issue("The held edit notes the write as returned, although the file that it keeps has the same row.")
 def test_a_written_row_that_equals_an_old_files_outlasts_held_undos_and_an_edit_that_keeps_it(app):
     client, document = app.client, json.loads(app.body())
     document["entries"]["table_entries"].append(row(LAST, 102, 1))
@@ -58,4 +53,4 @@ def test_a_written_row_that_equals_an_old_files_outlasts_held_undos_and_an_edit_
     client.apply("app", app.body(keep_entries=True))
     assert written(client) == {102: 1}
     client.restore("app", undone)
-    expect_once_mended(written(client) == {102: 1})
+    assert written(client) == {102: 1}

@@ -22,11 +22,10 @@ from tasuki.entries.large_files import (
     to_store,
     with_texts,
 )
-from tasuki.entries.merging import merge
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows
 from tasuki.errors import InputError
 from tasuki.inputs import plain_entries, plain_request
-from tests.support.merging import finish
+from tests.support.merging import finish, merged
 from tests.support.programs.large_tables import large_program, rows
 from tests.support.programs.oversized import frame, row, shown_in
 
@@ -138,14 +137,6 @@ def test_a_catalog_and_a_bank_from_before_chunks_open_whole():
     assert banks.load_bank(p4.dump_entries(whole, PROGRAM), PROGRAM) == whole
 
 
-def merged(latest: Catalog, present: dict, edit: EntriesEdit):
-    steps = merge(latest, Contents({BIG: present}), edit)
-    with pytest.raises(StopIteration) as end:
-        while True:
-            next(steps)
-    return end.value.value
-
-
 @pytest.mark.parametrize("mode", [Mode.MERGE, Mode.UNDO])
 def test_a_merge_that_looks_only_at_changed_rows_agrees_with_the_full_one(mode, monkeypatch):
     random, schema, patched = Random(1), Schema.of(large_program(10)), 0
@@ -168,7 +159,7 @@ def test_a_merge_that_looks_only_at_changed_rows_agrees_with_the_full_one(mode, 
         outcomes = []
         for fewest in (100, 1):
             monkeypatch.setattr("tasuki.entries.packed.FEWEST_PACKED_ROWS", fewest)
-            found = merged(last, present, EntriesEdit(mode, file, file, last))
+            found = merged(last, Contents({BIG: present}), EntriesEdit(mode, file, file, last))
             outcomes.append(
                 (found.misfits, bodies(found.result.spaces[BIG]), found.discarded, found.set_aside)
             )

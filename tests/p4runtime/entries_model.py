@@ -257,9 +257,16 @@ class Change:
             if not (cell[1] in staying and version.has_the_key(write.shape, table, cell[1])):
                 version.discarded[cell] = write
                 self.discarded += self._is_missed(table, cell[1], write)
+                if (
+                    self.keeps
+                    and version.file_of
+                    and not write.row
+                    and version.row_beneath(table, cell[1], write)
+                ):
+                    version.written[cell] = replace(write, over=None)  # Its file still has the deleted row.
 
     def _gives_way(self, table: str, key, write: Write) -> bool:
-        """The manual: "An edit discards the written rows that its file changes, or all with `keep_entries: false`." """
+        """The manual: an edit "discards those that its file changes, or all of them"."""
         if self.restores:
             return self._is_withdrawn(write)
         if self.keeps is None:
@@ -308,7 +315,7 @@ class Change:
         return next(filter(None, rows), None)
 
     def _kept_rows(self, table: str) -> Table:
-        """The manual: "With `keep_entries: true` the rows stay as they are. The file fills only what is new." """
+        """The manual: with `keep_entries: true` its own `entries` "fill only what is new"."""
         origin, version = self.origin, self.version
         is_new = not origin.capacity(table) or (
             table == SESSIONS and version.shape.clones and not origin.shape.clones
@@ -322,7 +329,7 @@ class Change:
         return rows
 
     def _returning(self, table: str, settled: set) -> dict[object, tuple[int, Write]]:
-        """The manual: "An undo brings back the rows that were discarded since, unless they were written again later." """
+        """The manual: an undo "brings back those discarded since, unless they were written again later"."""
         version, restores, earlier = self.version, self.restores, dict[object, list[tuple[int, Write]]]()
         layers = [
             {c: w for c, w in each.discarded.items() if not self._is_withdrawn(w)} for each in self.undone
@@ -365,7 +372,7 @@ class Change:
         return not row or does(row) != does(rows.get(key))
 
     def _ranked(self, table: str, rows: Table) -> Table:
-        """The manual: "The file's rows come first, in its order, then any that other files gave, then inserted ones."
+        """The manual: the file's rows "come first, in its order", then other files', then inserted ones.
 
         An undo has the restored version's order. An edit that neither adds nor moves a row keeps the order.
         """
@@ -438,7 +445,7 @@ class Model:
         self.serving, self.latest.has_served = self.latest, True
 
     def can_write(self, verb: int, table: str, key: object, row: Row) -> bool:
-        """The manual: "A write goes to the coming version and to those that still serve. It must fit them all." """
+        """The manual: a write "goes to the coming version and to those that still serve", and must fit all."""
         latest, serving = self.latest, self.serving
         if (verb == INSERT) == (key in latest.tables[table]):
             return False

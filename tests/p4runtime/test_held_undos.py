@@ -67,10 +67,7 @@ def test_a_row_that_is_written_again_behind_the_undo_stays(switch, value):
     assert rows_of(switch) == [rule(1, value)]
 
 
-@pytest.mark.parametrize("is_kept", [False, True])
-def test_the_rows_are_written_ones_once_they_have_served(switch, is_kept):
-    if is_kept:
-        submit(switch, **PLAIN.keys(keep_entries=True))
+def test_the_rows_are_written_ones_once_they_have_served(switch):
     resume(switch)
     switch.rig.client.pause(switch.name)
     for max_hops in (20, 21):
@@ -117,13 +114,13 @@ def test_an_undo_brings_back_the_rows_that_a_forgotten_held_version_discarded(ne
 
 
 @pytest.mark.parametrize("keeps", [None, True])
-def test_a_held_version_with_priorities_makes_no_row_a_written_one(new_switch, keeps):
+def test_a_row_that_was_written_as_the_file_has_it_is_counted_whatever_version_was_held(new_switch, keeps):
     switch = new_switch(**PLAIN.keys(route(1, 11)))
     write(switch, delete=[route(1)], insert=[route(1, 11)])
     switch.rig.client.pause(switch.name)
     ranked = route(1, 11) | {"match": {"a": 1}, "priority": 1}
     submit(switch, **Shape(has_second_key=True).keys(ranked, keep_entries=keeps))
-    assert submit(switch, **PLAIN.keys()).discarded_rows == 0
+    assert submit(switch, **PLAIN.keys()).discarded_rows == 1
 
 
 def test_an_undo_to_a_version_that_an_undo_has_passed_over_ranks_its_rows_as_it_did(new_switch):
@@ -144,12 +141,12 @@ def test_each_version_keeps_its_order_through_several_undos_of_held_versions(new
     submit(switch, **PLAIN.keys(b, a, c, keep_entries=False))
     submit(switch, **PLAIN.keys(*rules, keep_entries=True))
     submit(switch, **PLAIN.keys(*rules, keep_entries=False))
-    had = {2: [c, b, a], 3: [b, a, c], 4: [b, a, c], 5: [a, b, c], 6: [c, b, a], 7: [b, a, c]}
+    had = {2: [c, b, a], 3: [b, a, c], 4: [c, b, a], 5: [a, b, c], 6: [c, b, a], 7: [c, b, a]}
     for version in (2, 4, 5, 2, 7, 3, 6):
         assert undo(switch, version) == had[version], version
 
 
-def test_an_argument_from_a_held_versions_file_makes_no_row_a_written_one(new_switch):
+def test_a_row_that_was_written_as_the_file_has_it_outlasts_a_held_version_and_two_undos(new_switch):
     ranked = route(1, 11) | {"match": {"a": 1}, "priority": 1}
     ranked["action_params"]["offset"] = 6
     switch = new_switch(**PLAIN.keys(route(1, 12)))
@@ -160,4 +157,4 @@ def test_an_argument_from_a_held_versions_file_makes_no_row_a_written_one(new_sw
     submit(switch, **shape.keys(ranked, added_params={"route": {"offset": 6}}))
     undo(switch, 2)
     resume(switch)
-    assert undo(switch, 1) == [route(1, 12)]
+    assert undo(switch, 1) == [route(1, 11)]

@@ -134,12 +134,12 @@ def test_a_row_that_was_inserted_again_keeps_its_order_whatever_else_a_file_chan
 
 
 @pytest.mark.parametrize("others", [(), (rule(2, 8),)], ids=["the same file", "another row"])
-def test_an_action_that_comes_back_has_the_files_rows_whatever_else_the_file_changes(new_switch, others):
+def test_a_deleted_row_stays_deleted_although_a_controllers_version_lacked_its_action(new_switch, others):
     switch = new_switch(**PLAIN.keys(rule(1, OLD_RULE)))
     write(switch, delete=[rule(1)])
     reconcile(switch.primary(), Shape(has_old_rule=False))
     switch.deploy(**PLAIN.keys(rule(1, OLD_RULE), *others))
-    assert met(switch, 1).rule == OLD_RULE
+    assert met(switch, 1).rule == 0
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -151,7 +151,7 @@ def test_a_files_session_is_known_after_a_controller_has_moved_the_clone(new_swi
     if is_deleted:
         assert controller.write((DELETE, session(1))) == ["OK"]
         switch.deploy(**moved.keys(keep_entries=True))
-        assert (undo(switch, 1).restored_rows, controller.read(session(0))) == (1, [])
+        assert (undo(switch, 1).restored_rows, controller.read(session(0))) == (0, [])
     else:
         switch.deploy(**moved.keys())
         assert controller.read(session(0)) == []

@@ -33,6 +33,8 @@ def test_an_undo_gives_rates_back_once_and_only_to_the_rows_that_had_them(new_sw
         client.pause(switch.name)
     for _ in range(held_edits or 1):
         submit(switch, **UNMETERED)
+    if not held_edits:
+        client.wait_until_live(switch.name, 2)
     write(switch, delete=[externs.host(2)])
     write(switch, insert=[externs.host(3)])
     answer = client.restore(switch.name, 1)
@@ -70,16 +72,14 @@ def test_an_argument_that_an_undo_did_without_comes_back_when_that_is_taken_back
     assert (answer.discarded_rows, [met(switch, key).route for key in (1, 2)]) == (0, [17, 0])
 
 
-def test_only_an_edit_that_keeps_a_held_undos_rows_may_lack_the_parameter_that_it_gave_up(new_switch):
+def test_no_edit_may_lack_a_parameter_that_only_a_held_undo_has_given_up(new_switch):
     switch = new_switch(**PLAIN.keys())
     switch.deploy(**OFFSET_KEYS)
     write(switch, insert=[offset_route(1, 10, 7)])
     switch.rig.client.pause(switch.name)
     switch.rig.client.restore(switch.name, 1)
-    assert losses(switch, **Shape(key_bits=16).keys()) == [("entry_does_not_fit",)]
-    submit(switch, **Shape(key_bits=16).keys(keep_entries=True))
-    resume(switch)
-    assert met(switch, 1).route == 10
+    for keeps in (None, True):
+        assert losses(switch, **Shape(key_bits=16).keys(keep_entries=keeps)) == [("entry_does_not_fit",)]
 
 
 def test_a_held_version_turns_no_digest_off(new_switch):
@@ -279,9 +279,9 @@ def test_an_argument_that_a_held_undo_gave_back_ends_with_that_undo(new_switch, 
     switch = trimmed(new_switch)
     switch.rig.client.pause(switch.name)
     switch.rig.client.restore(switch.name, 2)
+    assert switch.rig.client.entries(switch.name).table_entries == [offset_route(1, 10, 7)]
     if is_kept_between:
         submit(switch, **OFFSET_KEYS, keep_entries=True)
-    assert switch.rig.client.entries(switch.name).table_entries == [offset_route(1, 10, 7)]
     assert losses(switch, **WITH_OFFSET.keys()) == [("entry_does_not_fit",)]
     submit(switch, **OFFSET_KEYS, max_hops=20)
     resume(switch)

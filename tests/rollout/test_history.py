@@ -20,7 +20,7 @@ def hold(*blobs: str) -> State:
 
 def test_the_version_before_a_gap_keeps_each_blob_from_being_collected():
     state = hold("a", "a", "", "b", "a")
-    assert history.set_aside_after(state, "d", 1, through=16) == ["a", "b", "a"]
+    assert history.set_aside_after(state, "d", 1, through=16) == [(6, "a"), (5, "b"), (2, "a")]
     assert state.versions[version_key("d", 1)].blobs == {"file", "a", "b"}
     assert history.accounts_for_all_after(state, "d", 1, through=16)
 
@@ -30,17 +30,17 @@ def test_an_endless_pause_stores_a_bounded_account_which_an_undo_of_the_held_ver
     latest = max(each.number for each in state.versions.values())
     assert len(history.set_aside_after(state, "d", 1, through=latest)) == history.MOST_FORGOTTEN_SET_ASIDES
     assert not history.accounts_for_all_after(state, "d", 1, through=latest)
-    history.pass_over(state, "d", 1, "")
+    history.pass_over(state, "d", 1)
     assert history.accounts_for_all_after(state, "d", 1, through=latest)
     assert history.set_aside_after(state, "d", 1, through=latest) == []
 
 
-def test_a_version_that_is_passed_over_keeps_the_blobs_with_its_order_from_being_collected():
+def test_a_version_that_is_passed_over_has_discarded_nothing_and_keeps_its_own_rows():
     state = hold()
-    for number, blob in ((9, "a"), (10, "b"), (11, "undo")):
+    for number in (9, 11):
         key = version_key("d", number)
-        state.versions[key] = replace(state.versions[key], set_aside=blob)
-    history.pass_over(state, "d", 1, "last")
-    assert state.versions[version_key("d", 8)].ranked_by == ("a", "b", "last")
-    assert state.versions[version_key("d", 9)].blobs == {"file", "b", "last"}
-    assert state.versions[version_key("d", 1)].ranked_by == ()
+        state.versions[key] = replace(state.versions[key], set_aside="discarded", own_rows="own")
+    history.pass_over(state, "d", 1)
+    assert state.versions[version_key("d", 9)].blobs == {"file", "own"}
+    assert history.set_aside_after(state, "d", 1, through=11) == [(11, "discarded")]
+    assert [each.number for each in state.versions.values() if not each.is_passed_over] == [1, 11]

@@ -21,7 +21,7 @@ def test_an_edit_is_merged_only_once_the_edit_before_it_is_answered():
     assert [cluster.answer(each).version for each in tickets] == [2, 3]
 
 
-def test_an_edit_is_merged_again_if_a_pause_changes_what_it_inherits():
+def test_an_edit_is_merged_again_if_the_version_before_it_flips_meanwhile():
     cluster = Scenario()
     cluster.deploy("a", "x")
     cluster.change(intent.pause, "a", "tenant", paused=True)
@@ -29,12 +29,13 @@ def test_an_edit_is_merged_again_if_a_pause_changes_what_it_inherits():
     merges = slow_merges(cluster)
     ticket = cluster.send_version("a", cluster.build("a", "x", entries="next"))
     cluster.until(lambda: merges.held)
-    assert merges.held[0].job.inheritance.is_held
+    assert merges.held[0].job.inheritance.entries_of == 1
     cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.leader.state.named("a").live_version == 2)
     merges.finish()
     merges.is_slow = lambda job: isinstance(job, MergeJob)
     cluster.until(lambda: merges.held)
-    assert not merges.held[0].job.inheritance.is_held
+    assert merges.held[0].job.inheritance.entries_of == 2
     merges.finish()
     assert cluster.answer(ticket).version == 3
 

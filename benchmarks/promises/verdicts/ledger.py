@@ -8,7 +8,7 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field, replace
-from typing import TypeVar
+from typing import NamedTuple
 
 from ..ledger import ANSWER_WITHIN_S, LEDGER, TABLES
 from ..programs import WRITING_TABLES
@@ -19,9 +19,7 @@ from .reach import wrongly_named_ports
 
 Cell = tuple[str, int]  # A table and a key.
 Rows = dict[Cell, int]
-Writes = dict[Cell, tuple[int | None, float | None]]  # A value, and its number if it was inserted.
 Shown = dict[Cell, frozenset[int]]  # What packets may show. A cell that has no row shows 0.
-Value = TypeVar("Value")
 NO_ROW = frozenset([0])
 REFUSED, WRONG = 409, 422
 
@@ -43,132 +41,109 @@ def _fit(rows: Rows, program: str) -> bool:
     return all(table in TABLES[program] for table, _ in rows)
 
 
+class Written(NamedTuple):
+    """A value or a deletion, its number if it was inserted, and the unserved file that it was made over."""
+
+    value: int | None
+    inserted: float | None = None
+    over: Rows | None = None
+
+
+Writes = dict[Cell, Written]
+
+
 @dataclass(frozen=True)
 class Outcome:
-    """The entries after a step, and the `file` that the writes are a difference from.
+    """A version's entries after a step, its `file`, and the last write to each row that is `written`.
 
-    `inserted` numbers the rows that writes added, in their order. `set_aside` has the writes that an edit did
-    not keep as writes, each with that number. `returned` are the cells whose writes it brought back. It
-    `strands` if it, or a version before it that never served, removed a table with writes. `kept_file` has
-    the files' rows that `keep_entries` took over. They are no writes until the version serves. `unranked` are
-    the rows that an older version got by a modify of another file's row. Nothing says where they rank.
-
-    Until it serves, the rows that an undo has `revived` are no writes, and the next version takes them out
-    again as `withdrawn`. The writes that an undo has `spared` from its file are judged by the serving file.
+    `inserted` numbers the rows that writes added, in their order. `unranked` are the rows that an older
+    version got by a modify of another file's row. Nothing says where they rank. The version has `discarded`
+    some writes, and has made its `own` by keeping rows or by bringing them back.
     """
 
     rows: Rows
     file: Rows
     inserted: dict[Cell, float] = field(default_factory=dict)
-    set_aside: Writes = field(default_factory=dict)
+    written: Writes = field(default_factory=dict)
+    discarded: Writes = field(default_factory=dict)
+    own: Writes = field(default_factory=dict)
     discarded_rows: int = 0
-    returned: frozenset[Cell] = frozenset()
-    strands: bool = False
-    kept_file: Rows | None = None
     unranked: frozenset[Cell] = frozenset()
-    revived: frozenset[Cell] = frozenset()
-    spared: frozenset[Cell] = frozenset()
-    withdrawn: Writes = field(default_factory=dict)
-
-    def as_held(self) -> "Outcome":
-        return self if self.kept_file is None else replace(self, file=self.kept_file)
 
     def after(self, write: Note) -> "Outcome":
-        rows, inserted = dict(self.rows), dict(self.inserted)
+        rows, inserted, written = dict(self.rows), dict(self.inserted), dict(self.written)
         for place, (how, table, key, value) in enumerate(write["changes"]):
-            rows[table, key] = value
+            rows[cell := (table, key)] = value
             if how == "insert":
-                inserted[table, key] = write["answer"]["revision"] + place / len(write["changes"])
+                inserted[cell] = write["answer"]["revision"] + place / len(write["changes"])
             if how == "delete":
-                del rows[table, key]
-                inserted.pop((table, key), None)
-        written = {(table, key) for _, table, key, _ in write["changes"]}
-        return replace(
-            self, rows=rows, inserted=inserted, revived=self.revived - written, spared=self.spared - written
-        )
+                del rows[cell]
+                inserted.pop(cell, None)
+            written[cell] = Written(rows.get(cell), inserted.get(cell))
+        return replace(self, rows=rows, inserted=inserted, written=written)
 
     def following(self, write: Note, latest: "Outcome") -> "Outcome":
         """In an older version a row keeps its rank, and a new one takes that of the `latest`."""
-        rows = self.after(write).rows
+        rows, written = self.after(write).rows, dict(self.written)
         ranks = {c: n for c, n in latest.inserted.items() if c not in self.rows} | self.inserted
         inserted = {cell: number for cell, number in ranks.items() if cell in rows}
         unranked = self.unranked.union(rows.keys() - self.rows.keys()).difference(inserted)
-        return replace(self, rows=rows, inserted=inserted, unranked=unranked)
-
-    def writes(self) -> Writes:
-        """Every value is drawn once, so no write leaves a row as its file has it."""
-        differing = (cell for cell in self.rows | self.file if self.rows.get(cell) != self.file.get(cell))
-        return {cell: (self.rows.get(cell), self.inserted.get(cell)) for cell in differing}
+        for cell in ((table, key) for _, table, key, _ in write["changes"]):
+            numbers = filter(None, (latest.inserted.get(cell), inserted.get(cell)))
+            written[cell] = Written(rows.get(cell), max(numbers, default=None), latest.file)
+        return replace(self, rows=rows, inserted=inserted, written=written, unranked=unranked)
 
 
-def _of(cells: dict[Cell, Value], tables: Container[str]) -> dict[Cell, Value]:
-    return {cell: value for cell, value in cells.items() if cell[0] in tables}
-
-
-def _within(whole: Outcome, tables: Container[str]) -> Outcome:
-    return Outcome(_of(whole.rows, tables), _of(whole.file, tables), _of(whole.inserted, tables))
-
-
-def _untouched_by(file: Rows, earlier: Outcome) -> Writes:
-    return {cell: each for cell, each in earlier.writes().items() if earlier.file.get(cell) == file.get(cell)}
-
-
-def _uncovered(latest: Outcome, serving: Outcome) -> Outcome:
-    """A file that has not served makes no write its own. The serving file stands in for it there."""
-    hidden = [c for c, (v, _) in serving.writes().items() if v == latest.rows.get(c) == latest.file.get(c)]
-    file = latest.file | {cell: serving.file.get(cell) for cell in hidden}
-    return replace(latest, file={cell: value for cell, value in file.items() if value is not None})
-
-
-def _withdrawn(held: Outcome, serving: Outcome, kept_tables: Container[str]) -> Outcome:
-    """Take out the rows that a held undo has brought back, unless the serving version has the same write."""
-    served = {cell for cell, (value, _) in serving.writes().items() if value == held.rows.get(cell)}
-    revived = held.revived - served
-    gone = {c: (held.rows.get(c), held.inserted.get(c)) for c in revived if c[0] not in kept_tables}
-    rows = held.rows | {cell: held.file.get(cell) for cell in gone}
-    return replace(
-        held,
-        rows={cell: value for cell, value in rows.items() if value is not None},
-        inserted={cell: number for cell, number in held.inserted.items() if cell not in gone},
-        revived=revived.difference(gone),
-        withdrawn=gone,
-    )
-
-
-def _owed(undone: Iterable[Outcome], returned: Writes) -> Writes:
-    """Return what some edits have set aside, and no undo among them has brought back for good.
-
-    A withdrawal cancels the return before it. If that return is not among them, the withdrawn row is owed.
-    """
-    before_the_return: dict[Cell, Writes] = {}
-    for edit in undone:
-        for cell, write in edit.withdrawn.items():
-            returned = returned | before_the_return.pop(cell, {cell: returned.get(cell, write)})
-        before_the_return |= {c: {c: returned[c]} if c in returned else {} for c in edit.returned}
-        returned = {cell: each for cell, each in returned.items() if cell not in edit.returned}
-        returned |= edit.set_aside
-    return returned
-
-
-def _merged(rows: Rows, file: Rows, on_top: Writes, writes: Writes, returned: Iterable[Cell] = ()) -> Outcome:
-    """Put some writes `on_top` of the `rows`, and account for all the `writes` that there were."""
-    merged = rows | {cell: value for cell, (value, _) in on_top.items()}
+def _merged(origin: Outcome, rows: Rows, file: Rows, staying: Writes, own: Writes) -> Outcome:
+    """Put the origin's `staying` writes and a version's `own` on top of the `rows`. The others go."""
+    written = {cell: Written(each.value, each.inserted) for cell, each in (own | staying).items()}
+    merged = rows | {cell: each.value for cell, each in written.items()}
     rows = {cell: value for cell, value in merged.items() if value is not None}
-    inserted = {cell: number for cell, (_, number) in on_top.items() if number is not None}
+    inserted = {cell: each.inserted for cell, each in written.items() if each.inserted is not None}
     rows = dict(sorted(rows.items(), key=lambda row: inserted.get(row[0], -1)))
-    gone = [cell for cell, (value, _) in writes.items() if rows.get(cell) != value]
-    aside = {cell: each for cell, each in writes.items() if cell in gone or each[0] == file.get(cell)}
-    differing = frozenset(cell for cell in returned if rows.get(cell) != file.get(cell))
-    return Outcome(rows, file, inserted, aside, len(gone), differing)
+    discarded = {cell: each for cell, each in origin.written.items() if cell not in staying}
+    missed = sum(
+        rows.get(cell) != each.value and (each.value is not None or cell in origin.file | (each.over or {}))
+        for cell, each in discarded.items()
+    )
+    return Outcome(rows, file, inserted, written, discarded, own, missed)
 
 
-def _ranked_anew(origin: Outcome, expected: Outcome, read: Rows) -> list[Cell]:
+def _after_an_edit(step: Note, origin: Outcome, old_tables: Container[str]) -> Outcome:
+    tables, file, keeps = TABLES[step["program"]], _rows(step["rows"]), step["keeps"]
+    staying = {
+        cell: each for cell, each in origin.written.items() if cell[0] in tables and keeps is not False
+    }
+    if not keeps:
+        for cell, each in list(staying.items()):
+            beneath = origin.file, origin.file if each.over is None else each.over
+            if all(file.get(cell) != earlier.get(cell) for earlier in beneath):
+                del staying[cell]
+        return _merged(origin, file, file, staying, {})
+    rows = {cell: value for cell, value in origin.rows.items() if cell[0] in tables}
+    rows |= {cell: value for cell, value in file.items() if cell[0] not in old_tables}
+    own = {c: Written(rows.get(c)) for c in rows | file if c not in staying and rows.get(c) != file.get(c)}
+    return _merged(origin, rows, file, staying, own)
+
+
+def _after_an_undo(step: Note, origin: Outcome, file: Rows, earlier: Iterable[Writes]) -> Outcome:
+    """Of the `earlier` writes, oldest first, each row's last comes back. A deletion needs a row to delete."""
+    tables, returning, had_a_row = TABLES[step["program"]], Writes(), set(file)
+    for writes in earlier:
+        returning |= writes
+        had_a_row.update(cell for cell, each in writes.items() if each.value is not None)
+    staying = {cell: each for cell, each in origin.written.items() if cell[0] in tables}
+    own = {c: each for c, each in returning.items() if c[0] in tables and c in had_a_row and c not in staying}
+    return _merged(origin, file, file, staying, own)
+
+
+def _ranked_anew(origin: Outcome, expected: Outcome, read: Rows, *, keeps: bool) -> list[Cell]:
     """An edit that changes a rank puts its file's rows first, then other files', then inserted ones."""
     ranking = _ranking(expected.rows)
     given = [cell for cell in ranking if cell not in expected.inserted]
     inserted, earlier = ranking[len(given) :], [cell for cell in _ranking(origin.rows) if cell in given]
     had_them = set(earlier) == set(given) and origin.inserted.keys().isdisjoint(given)
-    if had_them and _ranking(origin.file) == _ranking(expected.file):
+    if keeps or (had_them and _ranking(origin.file) == _ranking(expected.file)):
         earlier = [cell for cell in earlier if cell not in origin.unranked]
         for place, cell in enumerate(_ranking(read)):
             if cell in origin.unranked and cell in given:
@@ -182,7 +157,7 @@ def _ranked_anew(origin: Outcome, expected: Outcome, read: Rows) -> list[Cell]:
 def _ranked_as(restored: Outcome, ranking: list[Cell], inserted: Container[Cell]) -> list[Cell]:
     """An undo goes back to the restored version's order, where that was not its file's."""
     had = [cell for cell in _ranking(restored.rows) if cell not in restored.inserted]
-    if had == [cell for cell in _ranking(restored.as_held().file) if cell in had]:
+    if had == [cell for cell in _ranking(restored.file) if cell in had]:
         return ranking
     first = [cell for cell in had if cell in ranking and cell not in inserted]
     return first + [cell for cell in ranking if cell not in first]
@@ -198,18 +173,21 @@ class Model:
     serving: dict[int, Shown] = field(default_factory=dict)  # Each version that packets may still meet.
     copies: dict[int, Outcome] = field(default_factory=dict)  # Each version's rows, with all later writes.
     answers: dict[str, Note] = field(default_factory=dict)
-    is_paused: bool = False
+    origins: set[int] = field(default_factory=set)  # The versions that later ones have started from.
 
     def take(self, step: Note, *, may_be_refused: bool = False) -> list[str]:
         """Follow one step, and return what is wrong with its answer and with the reading after it."""
         flaws = [f"got {step['status']} {step['answer']}"] * (not (may_be_refused or self._may_answer(step)))
         is_done = step["status"] in (200, 201, 202) and step["action"] in ("write", "edit", "undo")
-        self.is_paused = {"pause": True, "resume": False}.get(step["action"], self.is_paused)
         expected, read = self._outcome(step) if is_done else self.present, _rows(step["read"]["rows"])
         ranking = _ranking(expected.rows)
-        if is_done and step["action"] != "write" and not step.get("keeps"):
-            origin = self._origin(step) if step["action"] == "edit" else Outcome({}, {})
-            ranking = _ranked_anew(origin, expected.as_held(), read)
+        if is_done and step["action"] != "write":
+            origin = (
+                self._origin(step)
+                if step["action"] == "edit" and step["keeps"] is not False
+                else Outcome({}, {})
+            )
+            ranking = _ranked_anew(origin, expected, read, keeps=bool(step.get("keeps")))
         if is_done and step["action"] == "undo":
             ranking = _ranked_as(self.beginnings[step["to"]], ranking, expected.inserted)
         if expected.rows != read or _ranking(read) != ranking:
@@ -240,107 +218,21 @@ class Model:
     def _outcome(self, step: Note) -> Outcome:
         if step["action"] == "write":
             return self.present.after(step)
-        served, is_held = step.get("served", 0), self._is_held(step)
-        for number in {served, served if is_held else self.version} & self.beginnings.keys():
-            self.beginnings[number] = replace(self.beginnings[number], kept_file=None)
-        after = self._after_an_undo if step["action"] == "undo" else self._after_an_edit
-        origin = self._origin(step)
-        outcome = replace(after(step, origin, served, is_held=is_held), withdrawn=origin.withdrawn)
-        if self._undoes_all_held(step):  # They have discarded nothing after all.
-            for number in range(served + 1, self.version + 1):
-                nothing = {"set_aside": {}, "returned": frozenset(), "withdrawn": {}}
-                self.beginnings[number] = replace(self.beginnings[number], **nothing)
-        elif is_held:
-            again = self._discarded_again(step, origin, outcome)
-            outcome = replace(outcome, discarded_rows=outcome.discarded_rows + again)
-        return outcome
+        self.origins.add(number := self._origin_number(step))
+        if step["action"] == "edit":
+            return _after_an_edit(step, self._origin(step), TABLES[self.programs[number]] if number else ())
+        restored = self.beginnings[step["to"]]
+        undone = (self.beginnings[each].discarded for each in sorted(self.origins) if each > step["to"])
+        own = {} if step["to"] in self.origins else restored.own
+        return _after_an_undo(step, self._origin(step), restored.file, [own, *undone])
 
-    def _discarded_again(self, step: Note, origin: Outcome, outcome: Outcome) -> int:
-        """Count the writes that serve, and that both the held `origin` and the new version lack."""
-        serving, tables = self.copies[step["served"]], TABLES[self.programs[self.version]]
-        counted = origin.writes()
-        if step["action"] == "edit" and step["keeps"] is not False:
-            counted = _uncovered(origin, _within(serving, tables)).writes()
-            counted |= _of(serving.writes(), set(TABLES[step["program"]]).difference(tables))
-        return sum(c not in counted and outcome.rows.get(c) != v for c, (v, _) in serving.writes().items())
-
-    def _is_held(self, step: Note) -> bool:
-        return self.is_paused and step.get("served") in self.copies and step["served"] != self.version
-
-    def _undoes_all_held(self, step: Note) -> bool:
-        return step["action"] == "undo" and self._is_held(step) and step["to"] <= step["served"]
+    def _origin_number(self, step: Note) -> int:
+        """Every version starts from the one that serves, or from the latest if none has yet."""
+        return step.get("served") or self.version
 
     def _origin(self, step: Note) -> Outcome:
-        """The entries that a new version starts from."""
-        if self._is_held(step) and not self._undoes_all_held(step):
-            kept_tables = TABLES[step["program"]] if step.get("keeps") else ()
-            return _withdrawn(self.present.as_held(), self.copies[step["served"]], kept_tables)
-        origin = self.copies[step["served"]] if self._is_held(step) else self.present
-        return replace(origin, revived=frozenset(), spared=frozenset(), withdrawn={})
-
-    def _after_an_edit(self, step: Note, present: Outcome, served: int, *, is_held: bool) -> Outcome:
-        tables, file, keeps = TABLES[step["program"]], _rows(step["rows"]), step["keeps"]
-        if keeps is False:
-            return _merged(file, file, {}, present.writes())
-        old_tables = set(TABLES[self.programs[self.version]])
-        is_stranded = is_held or self._strands(served)
-        serving = self.copies[served] if is_stranded else Outcome({}, {})
-        back = _within(serving, set(tables) - old_tables)
-        last_file, present = present.file | back.file, _uncovered(present, _within(serving, old_tables))
-        present = replace(present, rows=present.rows | back.rows, file=present.file | back.file)
-        writes, returned, rows, kept_file = present.writes(), back.writes(), file, None
-        if keeps:
-            old_tables.update(TABLES[self.programs[served]] if is_stranded else ())
-            rows = {cell: value for cell, value in file.items() if cell[0] not in old_tables}
-            on_top = {cell: (value, present.inserted.get(cell)) for cell, value in present.rows.items()}
-            kept_file = rows | _of(last_file, tables)
-        else:
-            overruled = present.spared & (serving.writes().keys() - _untouched_by(file, serving).keys())
-            on_top = {c: each for c, each in _untouched_by(file, present).items() if c not in overruled}
-            returned |= {c: each for c, each in _untouched_by(file, serving).items() if c not in on_top}
-            on_top = _untouched_by(file, serving) | on_top
-        merged = _merged(rows, file, _of(on_top, tables), writes, returned)
-        aside = {cell: each for cell, each in merged.set_aside.items() if cell not in back.writes()}
-        strands = is_stranded or not _fit(writes, step["program"])
-        merged = replace(merged, revived=present.revived, spared=present.spared) if keeps else merged
-        return replace(merged, set_aside=aside, strands=strands, kept_file=kept_file)
-
-    def _after_an_undo(self, step: Note, present: Outcome, served: int, *, is_held: bool) -> Outcome:
-        restored, origin, writes = self.beginnings[step["to"]], self.version, present.writes()
-        if self._undoes_all_held(step):
-            origin, writes = served, self._written_while_held(served) | writes
-        is_stranded, returned = origin != served and (is_held or self._strands(served)), Writes()
-        if is_stranded:
-            lacking = set(WRITING_TABLES) - set(TABLES[self.programs[origin]])
-            returned = _of(self.copies[served].writes(), lacking)
-        undone = [self.beginnings[number] for number in range(step["to"] + 1, origin + 1)]
-        returned = _owed([*undone, Outcome({}, {}, withdrawn=present.withdrawn)], returned)
-        file = restored.as_held().file
-        merged = _merged(file, file, _of(returned | writes, TABLES[step["program"]]), writes, returned)
-        strands = is_stranded or not _fit(writes, step["program"])
-        revived = merged.returned.difference(writes)
-        spared = revived.union(c for c in writes if c in present.spared or present.file.get(c) != file.get(c))
-        merged = replace(merged, revived=revived, spared=spared)
-        return replace(merged, file=restored.file, strands=strands, kept_file=restored.kept_file)
-
-    def _strands(self, served: int) -> bool:
-        return self.present.strands and served in self.copies and served != self.version
-
-    def _written_while_held(self, served: int) -> Writes:
-        """A held version's last difference from its file is a write if the version that serves agrees."""
-        serving, last = self.copies[served], dict[Cell, int | None]()
-        for held in (self.beginnings[number] for number in range(served + 1, self.version + 1)):
-            last |= {cell: value for cell, (value, _) in held.set_aside.items()}
-            last = {cell: value for cell, value in last.items() if cell not in held.withdrawn}
-            last |= {cell: serving.rows.get(cell) for cell in held.returned}
-        latest = _withdrawn(self.present.as_held(), serving, ())
-        last = {cell: value for cell, value in last.items() if cell not in latest.withdrawn}
-        last |= {cell: value for cell, (value, _) in latest.writes().items()}
-        return {
-            cell: (value, serving.inserted.get(cell))
-            for cell, value in _of(last, TABLES[self.programs[served]]).items()
-            if value == serving.rows.get(cell)
-        }
+        number = self._origin_number(step)
+        return self.present if number == self.version else self.copies[number]
 
     def _take_change(self, step: Note) -> list[str]:
         answer, flaws = step["answer"], []
@@ -350,7 +242,9 @@ class Model:
                 flaws.append(f"got revision {answer['revision']} after {self.revision}")
             self.revision = answer["revision"]
             self.serving = {number: _after(shown, step["changes"]) for number, shown in self.serving.items()}
-            self.copies |= {n: self.copies[n].following(step, self.present) for n in self.serving}
+            older = self.serving.keys() - {self.version}
+            self.copies |= {n: self.copies[n].following(step, self.present) for n in older}
+            self.copies[self.version] = self.present
             return flaws
         if self.present.discarded_rows != answer["discarded_rows"]:
             flaws.append(f"discarded {self.present.discarded_rows} rows, and got {answer}")

@@ -131,7 +131,9 @@ def changes(
         owned = {name for each in new.get("owned_tables") or () for name in names_ending_in(each, tables)}
         before = before.restrict(owned & before.tables.keys(), before.presets.keys() & after.presets)
         after = after.restrict((tables - programs[0].tables().keys()) | owned, after.presets)
-        settings[1] = settings[0].overridden_by(settings[1])
+        had = p4.load_externs(msgspec.json.encode(old["program"])).value_sets
+        new_sets = {name: members for name, members in settings[1].value_sets.items() if name not in had}
+        settings[1] = settings[0].overridden_by(replace(settings[1], value_sets=new_sets))
     return [
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
         *_of_externs(*(p4.load_externs(msgspec.json.encode(each["program"])) for each in (old, new))),
@@ -337,10 +339,9 @@ def _of_entries(
             sign: Literal["-", "~"] = "-" if was and not now and has_all_rows else "~"
             total = f"; {len(now):,} in all" if has_all_rows else ""
             yield DiffLine(sign, f"entries of {table}", ", ".join(details) + total)
-    for register in sorted({*old.presets, *new.presets}):
-        if old.presets.get(register) != new.presets.get(register):
-            had, given = old.presets.get(register, {}), new.presets.get(register)
-            count = 0 if given is None else len({index for index, _ in had.items() ^ given.items()})
+    for register, given in sorted(new.presets.items()):  # One that is not named keeps its presets.
+        if (had := old.presets.get(register)) != given:
+            count = len({index for index, _ in (had or {}).items() ^ given.items()})
             yield DiffLine("~", f"presets of {register}", f"it sets {count:,} of its cells" if count else "")
 
 

@@ -4,13 +4,15 @@ from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from itertools import islice
 
+from msgspec.structs import replace
+
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.comparing import file_rows, unconverted_items
+from tasuki.entries.comparing import file_rows, has_ranks, unconverted_items
 from tasuki.entries.contents import Contents
 from tasuki.entries.items import Space
 from tasuki.entries.packed import PackedItems
-from tasuki.entries.rows import SESSIONS, Items, Rows, Steps, is_a_meter, item_spaces, rows_in, spaces_of
+from tasuki.entries.rows import SESSIONS, Items, Row, Rows, Steps, is_a_meter, item_spaces, rows_in, spaces_of
 
 Drift = dict[str, Counter[str]]
 """By table or action profile, how many rows are `missing`, `changed` and `added`, beside the file's."""
@@ -31,10 +33,13 @@ def drift_from(file: Catalog, own: Catalog, contents: Contents, written: Contain
             each not in written and given.get(each, {}) == own.base.get(each, {}) for each in parts
         ):
             continue
-        if given is None or parts[1:] or space == SESSIONS or is_a_meter(space):
+        if given is None or parts[1:] or space == SESSIONS or is_a_meter(space) or has_ranks(schema, space):
             copy = {each: dict(contents.spaces.get(each, {})) for each in parts}
             present = yield from rows_in(copy, schema, space)
-            counts = yield from _of_rows((yield from file_rows(file, schema, space)), present)
+            rows = yield from file_rows(file, schema, space)
+            counts = yield from _of_rows(rows, present)
+            if has_ranks(schema, space):
+                counts["changed"] += yield from _count_overtaken(rows, present)
         else:
             counts = yield from _of_items(given.get(space, {}), contents.spaces.get(space, {}))
         if +counts and (schema.is_writable(space) or parts[1:]):
@@ -47,7 +52,7 @@ def _of_items(file: Items, present: Items) -> Steps[Counter[str]]:
     for keys, values in _in_pieces(file):
         if (found := list(map(present.get, keys))) != values:
             unlike = (pair for pair in zip(values, found, strict=True) if pair[0] != pair[1])
-            counts += _tally((items.body_in(value), own and items.body_in(own)) for value, own in unlike)
+            counts += _tally((_row_in(value), _row_in(own) if own else None) for value, own in unlike)
         yield
     return counts + Counter(added=len(present) - len(file) + counts["missing"])
 
@@ -64,11 +69,36 @@ def _in_pieces(held: Items) -> Iterator[tuple[list[bytes], list[bytes]]]:
 def _of_rows(file: Rows, present: Rows) -> Steps[Counter[str]]:
     counts, keys = Counter[str](), iter(file)
     while some := list(islice(keys, _COMPARED_IN_A_STEP)):
-        pairs = ((file[key], present.get(key)) for key in some)
-        counts += _tally(((row.body, row.rates), own and (own.body, own.rates)) for row, own in pairs)
+        counts += _tally((file[key], present.get(key)) for key in some)
         yield
     return counts + Counter(added=len(present) - len(file) + counts["missing"])
 
 
-def _tally(pairs: Iterable[tuple[object, object]]) -> Counter[str]:
-    return Counter("missing" if own is None else "changed" for given, own in pairs if own != given)
+def _count_overtaken(file: Rows, present: Rows) -> Steps[int]:
+    """Count the rows that are as the file has them, but rank behind an equal that it puts later."""
+    count, last_orders, step = 0, dict[int, int](), items.WorkSlice(_COMPARED_IN_A_STEP)
+    for key in sorted(filter(file.__contains__, present), key=lambda key: present[key].order):
+        priority, given = items.numbers_in(key)[0], file[key]
+        last_orders[priority] = max(given.order, last_orders.get(priority, 0))
+        count += given.order < last_orders[priority] and _do_the_same(given, present[key])
+        if step.is_full_after(None):
+            yield
+    return count
+
+
+def _row_in(value: bytes) -> Row:
+    return Row(0, items.body_in(value))
+
+
+def _tally(pairs: Iterable[tuple[Row, Row | None]]) -> Counter[str]:
+    return Counter(
+        "changed" if own else "missing" for given, own in pairs if not (own and _do_the_same(given, own))
+    )
+
+
+def _do_the_same(one: Row, other: Row) -> bool:
+    """A controller's metadata means nothing to a packet, and no file can give any."""
+    if one.body == other.body or one.rates != other.rates:
+        return one.rates == other.rates
+    first, second = (replace(items.decode_shallow(each.body), metadata=b"") for each in (one, other))
+    return first == second

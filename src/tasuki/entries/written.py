@@ -48,7 +48,10 @@ WRITTEN, UNWRITTEN = Mark(), Mark(is_written=False)
 
 
 class Original(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A write with the key and the row that it had in the `version` that it was made to."""
+    """A write with the key and the row that it had in the `version` that it was made to.
+
+    A negative number is for a deletion of a file's row that a controller's version has no place for.
+    """
 
     version: int
     key: bytes
@@ -195,4 +198,8 @@ class Recorded:
         notes = {
             msgspec.msgpack.decode(key): each for key, each in self.contents.spaces.get(SCHEMAS, {}).items()
         }
-        return {number: Schema.decode(_fact_in(notes[number])) for number in notes if number > self.version}
+        return {
+            number: Schema.decode(_fact_in(notes[number]))
+            for number in notes
+            if not 0 <= number <= self.version
+        }

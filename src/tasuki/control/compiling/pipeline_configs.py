@@ -121,6 +121,14 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
     return msgspec.json.encode({**present, "entries": entries, "keep_entries": True})
 
 
+def with_owned_rows(body: bytes, file: bytes) -> bytes:
+    """Give a controller's document the rows of its file, if it would otherwise empty its owned tables."""
+    keys, rows = keys_in(body), entries_in(keys_in(file)).get("table_entries")
+    if rows is None or not msgspec.json.decode(keys.get("owned_tables", b"null")):
+        return body
+    return msgspec.json.encode({**keys, "entries": {**entries_in(keys), "table_entries": rows}})
+
+
 def without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Settings:
     """Stop naming the meters of an earlier version to which this program could not give rates."""
     named = frozenset[str]()

@@ -4,7 +4,7 @@ This module runs in a worker, on the unsplit source. `trials` gathers its inputs
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import islice
 
@@ -38,6 +38,17 @@ class CandidateVersion:
     request: ParsedRequest
     merged_rows: ContentsView | None
     meter_rates: Mapping[str, Mapping[bytes, bytes]] | None
+    inheritance: Inheritance = field(default_factory=Inheritance)
+    inheritance_blobs: Mapping[str, bytes] = field(default_factory=dict)
+
+    def load_for_tests(self) -> trial.Unsplit:
+        return self.with_inherited_presets(self.load(), self.request.entries)
+
+    def with_inherited_presets(self, version: trial.Unsplit, file: bytes) -> trial.Unsplit:
+        """Give each register that a `file` does not name the presets that it has in the serving version."""
+        own = as_given(version.entries.presets, file, version.program)
+        presets = inherit_presets(self.inheritance, self.inheritance_blobs, version.program, own).for_switches
+        return replace(version, entries=replace(version.entries, presets=presets))
 
     def load(self) -> trial.Unsplit:
         if self.merged_rows:
@@ -50,7 +61,7 @@ def failed_tests(candidate: CandidateVersion, tests: bytes) -> list[trial.Failed
     """A program that Tasuki does not support fails no test here, since compiling it gets it refused."""
     read = read_tests(parse_json(tests, "`tests`"))
     try:
-        version = candidate.load()
+        version = candidate.load_for_tests()
     except UnsupportedError:
         return []
     return trial.failed_tests(version, read)
@@ -60,8 +71,8 @@ def refusal_for(
     failures: Sequence[trial.FailedTest], candidate: CandidateVersion, live: TraceInputs | None
 ) -> Refusal:
     """The live version runs the tests as the candidate did: from its presets, and not from its registers."""
-    compared = _load_live(live, with_presets=True) if live and live.document else None
-    return trial.refusal_for(failures, candidate.load(), compared)
+    compared = candidate.with_inherited_presets(_load_live(live), b"{}") if live and live.document else None
+    return trial.refusal_for(failures, candidate.load_for_tests(), compared)
 
 
 def replay(
@@ -138,14 +149,14 @@ def _drop_reason(copies: Sequence[trial.Passes]) -> str:
     return drop.name.lower() if drop else "program"
 
 
-def _load_live(live: TraceInputs, *, with_presets: bool = False) -> trial.Unsplit:
+def _load_live(live: TraceInputs) -> trial.Unsplit:
     if live.document is None:
         raise ConflictError(
             f"{live.name} no longer keeps the source of version {live.version}, which serves."
         )
     request, left_out = read_request(live.name, live.document), tuple(sessions_left_out(live.split))
     return _load_with_rows(
-        request, f"version {live.version}", live.entries, without=left_out, with_presets=with_presets
+        request, f"version {live.version}", live.entries, without=left_out, with_presets=False
     )
 
 

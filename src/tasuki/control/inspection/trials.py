@@ -23,7 +23,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.rollout import Deployment, Release
-from tasuki.rollout.model.inheritance import Inheritance
+from tasuki.rollout.model.inheritance import Inheritance, inheritance_of_next
 
 LARGEST_SAMPLE_BYTES = 16 << 20
 _SAMPLING_ROUND_S = 0.1
@@ -49,11 +49,20 @@ async def run_tests(
     leader: Leader, tests: bytes, tenant: str | None, document: EditDocument
 ) -> Refusal | None:
     """Refuse a document that fails one of its tests, with the entries that it would start from."""
-    candidate = await _candidate(leader, document)
+    candidate, known, live = (
+        await _candidate(leader, document),
+        leader.state.named(document.request.name),
+        None,
+    )
+    if known and tenant in (None, known.tenant):
+        inheritance, blobs = inheritance_of_next(leader.state, known), {}
+        for name in inheritance.blobs:
+            with contextlib.suppress(NotFoundError):  # The compiler does without a damaged blob too.
+                blobs[name] = await leader.blobs.get(name)
+        candidate = replace(candidate, inheritance=inheritance, inheritance_blobs=blobs)
     failures = await leader.workers.run(partial(candidates.failed_tests, candidate, tests), tenant)
     if not failures:
         return None
-    known, live = leader.state.named(document.request.name), None
     if known and tenant in (None, known.tenant):
         # If no version serves, or its entries cannot be read, the refusal only says less.
         with contextlib.suppress(ConflictError, NotFoundError, UnavailableError):

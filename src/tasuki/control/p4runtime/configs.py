@@ -22,6 +22,7 @@ from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Situation, State, intent, version_key
 from tasuki.rollout.intent import repeats
+from tasuki.rollout.intent.edits import note_written_sets
 from tasuki.rollout.model.inheritance import inheritance_of_next
 from tasuki.rollout.reconciler import too_late
 from tasuki.wire.p4runtime import calls
@@ -238,6 +239,8 @@ async def add_settings(
                 has_a_file=False,
                 amends=True,
             )
+        elif settings.value_sets and not (before.paused and leader.state.is_held(before)):
+            await leader.change(partial(note_written_sets, before, settings.value_sets.keys()))
 
     async with switch.controllers.settings_turn:
         await leader.in_edit_turn(switch.found.name, amend_latest)

@@ -6,10 +6,18 @@ from tasuki.entries.comparing import file_rows
 from tasuki.entries.documents import describe
 from tasuki.entries.edits import EntriesEdit, Merged, Mode, OwnRows, Ranks
 from tasuki.entries.following import Follower
-from tasuki.entries.items import ItemKind, Space
+from tasuki.entries.items import ItemChange, ItemKind, Space
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Items, Row, Rows, Steps, item_spaces, spaces_of
 from tasuki.entries.schema import Schema
-from tasuki.entries.written import Recorded, WrittenRows
+from tasuki.entries.written import (
+    SCHEMAS,
+    Original,
+    Recorded,
+    WrittenRows,
+    key_without_a_place,
+    note_of,
+    originals_of,
+)
 from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
@@ -33,6 +41,7 @@ class MergeTask:
         self.step = items.WorkSlice(ITEMS_IN_A_STEP)
         self._followers: dict[tuple[int, int], Follower] = {}
         self._set_aside: dict[int, WrittenRows] = {}
+        self._carried_schemas: dict[int, int] = {}
         self.follower = self.follower_from(self.origin)
 
     def follower_from(self, origin: Schema, *, to: Schema | None = None) -> Follower:
@@ -48,6 +57,17 @@ class MergeTask:
             self._set_aside[id(schema)] = rows = WrittenRows(schema)
             self.merged.set_aside.rows.append(rows)
         return self._set_aside[id(schema)]
+
+    def carry_deletion(self, space: Space, schema: Schema, key: bytes) -> None:
+        """Record a deletion that the new version has no place for. Its inherited file still has the row."""
+        if id(schema) not in self._carried_schemas:
+            number = self._carried_schemas[id(schema)] = -1 - len(self._carried_schemas)
+            self.merged.rewritten.setdefault(SCHEMAS, []).append(
+                ItemChange(items.encode(number), note_of(schema), True)
+            )
+        number = self._carried_schemas[id(schema)]
+        note = ItemChange(key_without_a_place(number, key), note_of(Original(number, key, None)), True)
+        self.merged.rewritten.setdefault(originals_of(space), []).append(note)
 
     def new_file_rows(self, space: Space) -> Steps[Rows]:
         file = self.edit.file

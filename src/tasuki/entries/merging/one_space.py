@@ -108,7 +108,7 @@ class SpaceMerge:
             if job.follower_from(job.origin, to=schema).trims(self._space, copy):
                 return Write(job.follower, key, replace(copy, order=order), WRITTEN, original.version, key)
             row = replace(row, order=order)
-        return Write(job.follower_from(schema), original.key, row, WRITTEN, original.version, key)
+        return Write(job.follower_from(schema), original.key, row, WRITTEN, max(0, original.version), key)
 
     # Which writes stay
 
@@ -300,9 +300,12 @@ class SpaceMerge:
 
     def _set_aside(self) -> Steps[None]:
         job, space = self._job, self._space
+        inherits = self._mode is Mode.KEEP and job.edit.file is not job.edit.given
         for write in self._discarded:
             if job.step.is_full_after(None):
                 yield
+            if inherits and write.row is None and self._conversion.row_beneath(write, self._files[0]):
+                job.carry_deletion(space, write.follower.origin, write.key)
             job.set_aside_in(write.follower.origin).add(space, write.key, write.row, write.mark)
             if self._is_missed(write):
                 job.merged.discarded[space.name] += 1

@@ -17,7 +17,7 @@ class ExternCommands:
     def __init__(self, program: p4.Program, document: bytes, tables: TableCommands) -> None:
         self._program, self._declared, self._tables = program, p4.load_externs(document), tables
         self._registers = {name: each for name, each in program.arrays.items() if each.kind == "register"}
-        self._cells: dict[str, dict[int, str]] = {}
+        self._cells: dict[str, dict[int | None, str]] = {}
         self._rates: dict[str, dict[int | None, dict[str, int]]] = {}
         self._members: dict[str, dict[int, None]] = {}
         self._crcs: dict[str, CrcEntry] = {}
@@ -41,13 +41,19 @@ class ExternCommands:
             "crc_entries": list(self._crcs.values()),
         }
 
+    def reset_registers(self) -> None:
+        for name in self._registers:
+            if not p4.is_added(name):
+                self.register_reset(name)
+
     def register_write(self, register: str, index: str, value: str) -> None:
         found = self._registers[full_name(register, self._registers, "register")]
         cell = hex(read_number(value, found.bits))
         self._cells.setdefault(found.name, {})[_index(index, found.size)] = cell
 
     def register_reset(self, register: str) -> None:
-        self._cells.pop(full_name(register, self._registers, "register"), None)
+        """The register stays named, or else an edit would keep the presets that it has."""
+        self._cells[full_name(register, self._registers, "register")] = {None: "0x0"}
 
     def meter_set_rates(self, meter: str, index: str, committed: str, peak: str) -> None:
         """The index of a direct meter is the handle of a row."""

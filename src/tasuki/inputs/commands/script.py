@@ -52,7 +52,8 @@ class _SimpleSwitch:
 
     def __init__(self, program: p4.Program, document: bytes) -> None:
         self._tables = TableCommands(program, document)
-        self._parts = self._tables, ReplicationCommands(), ExternCommands(program, document, self._tables)
+        self.externs = ExternCommands(program, document, self._tables)
+        self._parts = self._tables, ReplicationCommands(), self.externs
         self._commands: dict[str, tuple[Callable[..., None], inspect.Signature]] = {
             name: (method, inspect.signature(method))
             for part in self._parts
@@ -98,6 +99,7 @@ def entries_from_commands(text: bytes, program: bytes, what: str) -> Mapping[str
         with ErrorContext(f"{what}: line {number}: {name[:100]}"):
             if name == "reset_state":
                 switch = _SimpleSwitch(loaded, program)
+                switch.externs.reset_registers()
             elif not _CHANGES_NOTHING.fullmatch(name):
                 switch.carry_out(name, words)
     with ErrorContext(what):

@@ -1,5 +1,6 @@
 """Acknowledges an edit: its version becomes the target, and joins the deployment's history."""
 
+from collections.abc import Set
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
 
@@ -131,6 +132,21 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         if edit.pauses and not deployment.paused
         else state
     )
+
+
+def note_written_sets(deployment: Deployment, names: Set[str], given: Situation) -> State:
+    """Record a controller's write that leaves value sets as they are, and so makes no version."""
+    key = version_key(deployment.id, deployment.version)
+    latest = given.state.versions.get(key)
+    if latest is None or all(
+        latest.written_sets.get(name) == 0 and name in latest.amended_sets for name in names
+    ):
+        return given.state
+    state, written = given.state.draft(), {**latest.written_sets, **dict.fromkeys(names, 0)}
+    state.versions[key] = replace(
+        latest, written_sets=written, amended_sets=tuple(sorted({*latest.amended_sets, *names}))
+    )
+    return state
 
 
 def _pass_over(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:

@@ -77,7 +77,7 @@ class Version:
     written_sets: Mapping[str, int] = field(default_factory=dict)
     """The value sets that are written, each with what a row's mark has as `restored_in`."""
     amended_sets: tuple[str, ...] = ()
-    """Those of them that it has written itself, if it `amends`."""
+    """Those of them that a controller has written to this very version, or by making it."""
     is_passed_over: bool = False
     """Whether a later version has started from an earlier one, so that it has changed nothing."""
     disputed: DisputedNumbers = ()

@@ -75,8 +75,12 @@ def set_aside_after(state: State, deployment: str, number: int, *, through: int)
 
 
 def amendments_after(state: State, deployment: str, number: int) -> list[Version]:
-    """List the later versions that a controller's write has made, oldest first."""
-    return [each for each in _kept(state, deployment) if each.number > number and each.amends]
+    """List the later versions whose settings a controller has written, oldest first."""
+    return [
+        each
+        for each in _kept(state, deployment)
+        if each.number > number and (each.amends or each.amended_sets)
+    ]
 
 
 def accounts_for_all_after(state: State, deployment: str, number: int, *, through: int) -> bool:

@@ -9,6 +9,7 @@ from fastapi.responses import StreamingResponse
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.compiling.file_rows import list_chunks
+from tasuki.control.compiling.pipeline_configs import with_owned_rows
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
 from tasuki.control.http.polls import LONGEST_POLL_S
 from tasuki.control.leading import deleting
@@ -110,10 +111,15 @@ async def get_version(
         bool, Query(description="For a version that a controller made, give the last file that was applied.")
     ] = False,
 ) -> Response:
-    """A version's document, exactly as it was submitted."""
+    """A version's document, exactly as it was submitted. A controller's has the rows of any owned tables."""
     version = context.find_version(name, number)
     document = version.file if file else version.document if with_kept_settings else version.submitted
     stored = await context.leader.blobs.get_with_texts(document)
+    if document != version.file and not with_kept_settings:
+        last_file = await context.leader.blobs.get_with_texts(version.file)
+        adding = partial(with_owned_rows, stored.document, last_file.document)
+        if (whole := await context.leader.workers.run(adding, context.tenant)) != stored.document:
+            stored = last_file._replace(document=whole)
     if not stored.texts:
         return Response(stored.document, media_type="application/json")
     return StreamingResponse(as_sent(stored), media_type="application/json")
