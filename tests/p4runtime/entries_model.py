@@ -445,7 +445,7 @@ class Model:
         self.serving, self.latest.has_served = self.latest, True
 
     def can_write(self, verb: int, table: str, key: object, row: Row) -> bool:
-        """The manual: a write "goes to the coming version and to those that still serve", and must fit all."""
+        """The manual: a write "goes to the coming version and to those that still serve". It must fit all."""
         latest, serving = self.latest, self.serving
         if (verb == INSERT) == (key in latest.tables[table]):
             return False

@@ -48,7 +48,8 @@ class CandidateVersion:
         """Give each register that a `file` does not name the presets that it has in the serving version."""
         own = as_given(version.entries.presets, file, version.program)
         presets = inherit_presets(self.inheritance, self.inheritance_blobs, version.program, own).for_switches
-        return replace(version, entries=replace(version.entries, presets=presets))
+        version.entries = replace(version.entries, presets=presets)
+        return version
 
     def load(self) -> trial.Unsplit:
         if self.merged_rows:
