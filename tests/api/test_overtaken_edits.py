@@ -54,3 +54,13 @@ def test_a_written_row_that_equals_an_old_files_outlasts_held_undos_and_an_edit_
     assert written(client) == {102: 1}
     client.restore("app", undone)
     assert written(client) == {102: 1}
+
+
+def test_an_edit_that_is_overtaken_with_no_pause_has_discarded_no_write(app):
+    client, document = app.client, json.loads(app.body())
+    client.write("app", insert=[row(LAST, 102, 9)])
+    document["entries"]["table_entries"].append(row(LAST, 102, 1))
+    client.stop_cluster()  # No version flips in a stopped cluster.
+    assert client.apply("app", json.dumps(document).encode()).discarded_rows == 1
+    client.apply("app", app.body())
+    assert written(client) == {102: 9}

@@ -29,6 +29,7 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants import entries
 from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
+from tasuki.entries.items import decode_changes
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
@@ -44,6 +45,7 @@ from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tasuki.writes import DeploymentWrites, Repeatable, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
 from tasuki.writes.log import StoredWrites
+from tasuki.writes.writer import Compact
 from tests.control.test_leader import ASLEEP
 from tests.p4runtime.one_register import Form
 from tests.support import externs
@@ -188,7 +190,7 @@ async def test_a_resume_lets_no_held_version_serve_ahead_of_an_edit_that_began_u
 
 async def test_an_edit_keeps_the_value_set_that_the_edit_ahead_of_it_fills(app):
     await app.put(externs.KEYS | {"entries": special_kinds(1)})
-    filling = await app.begin(app.put(externs.KEYS | {"entries": special_kinds(2), "keep_entries": True}))
+    filling = await app.begin(app.put(externs.KEYS | {"entries": special_kinds(2)}))
     keeping = await app.let_in(app.put(externs.KEYS | {"keep_entries": True}))
     app.go_on()
     assert [(await each).json()["version"] for each in (filling, keeping)] == [2, 3]
@@ -444,6 +446,23 @@ async def test_a_receipt_is_kept_for_as_long_as_its_repeat_is_under_way(app, mor
     assert await app.rows() == [route(1, KEPT_RECEIPTS - 1)]
     writes.replace_records(1, writes.revision, compact(writes.logs[1].records))
     assert len(writes.receipt_keys()) == KEPT_RECEIPTS
+
+
+async def test_compaction_forgets_a_deletion_only_if_no_undo_could_bring_its_row(app):
+    await app.put(PLAIN.keys(route(1, 11)))
+    await app.write(insert=[route(2, 22)])
+    await app.put(PLAIN.keys(keep_entries=False))
+    rows = [route(key, 5) for key in (1, 2, 3)]
+    await app.write(insert=rows)
+    await app.write(delete=rows)
+    deployment, entries = app.leader.state.named("app"), app.leader.entries
+    writes = entries._writer.deployment(deployment.id)
+    job = Compact(deployment.id, writes.logs[2], writes.revision, writes.logs[2].records, lineage=2)
+    (record,) = compacted = compact(job.records, await entries._writing._undoable.of(app.leader.state, job))
+    assert [len(decode_changes(each)) for each in record.changes.values()] == [2]
+    writes.replace_records(2, writes.revision, compacted)
+    assert (await app.http.post(f"{PATH}/versions/1/restore")).json()["restored_rows"] == 0
+    assert await app.rows() == []
 
 
 async def test_a_rejected_write_stays_rejected_without_its_receipt(app):

@@ -201,6 +201,12 @@ def test_a_wrong_command_is_reported_with_its_line(command, complaint):
         entries_from_commands(f"table_add In.kinds show 1 => 1\n\n{command}".encode(), PROGRAM, "s1.txt")
 
 
+@pytest.mark.parametrize("command", ["register_reset cells", "reset_state"])
+def test_a_register_that_is_reset_stays_named_so_that_an_edit_drops_its_presets(command):
+    entries = entries_from_commands(f"register_write cells 1 7\n{command}".encode(), PROGRAM, "s1.txt")
+    assert list(p4.load_entries(entries, p4.load_program(PROGRAM)).presets.values()) == [{}]
+
+
 def test_commands_that_add_to_present_entries_cannot_pretend_to_clear_a_table():
     with pytest.raises(InputError, match="line 1: table_clear works only"):
         rows_from_commands(b"table_clear routes", PROGRAM, "s1.txt")

@@ -25,7 +25,8 @@ KEY, RED = "key routes vrf", {b"red": 65535}
 def upgraded_switch(*key_types: str) -> SimpleNamespace:
     """A deployment with a string of `vrf_t` as schema 5 stored it, and a kept version for each key type."""
     versions = {
-        number: SimpleNamespace(number=number, set_aside_by_number={}) for number in range(len(key_types))
+        number: SimpleNamespace(number=number, set_aside_by_number={}, own_rows="")
+        for number in range(len(key_types))
     }
     state = State(strings={"id": {"vrf_t": RED}}, versions=SimpleNamespace(of=lambda _: versions))
     entries = SimpleNamespace(documents_written=Counter(), searches=0)
@@ -42,7 +43,7 @@ def upgraded_switch(*key_types: str) -> SimpleNamespace:
 
     entries.read_each, deployment = read_each, SimpleNamespace(id="id", version=max(versions))
     state.deployments = {"id": deployment}
-    leader = SimpleNamespace(state=state, change=change, entries=entries)
+    leader = SimpleNamespace(state=state, change=change, entries=entries, blobs=None)
     controllers = Controllers(Arbitration({}))
     return SimpleNamespace(
         leader=leader, found=deployment, deployment=deployment, controllers=controllers, config=config

@@ -150,13 +150,10 @@ def test_a_written_row_stays_over_a_files_row_that_the_new_file_only_renumbers(n
     assert lab.probe(swapped, key=ROW_KEY).verdict == CODES["PASS"]
 
 
-def test_a_held_files_rows_are_kept_by_their_members(new_switch):
+def test_an_earlier_files_rows_are_kept_by_their_members(new_switch):
     lab, swapped = filled(new_switch), edited("swapped")
-    lab.switch.rig.client.pause("switch")
-    submit(lab.switch, **swapped.keys(), entries={"table_entries": [judging(5, swapped.number_of("BLOCK"))]})
-    version = submit(lab.switch, **PLAIN.keys(), keep_entries=True).version
-    lab.switch.rig.client.resume("switch")
-    lab.switch.rig.client.wait_until_live("switch", version)
+    lab.switch.deploy(**swapped.keys(), entries={"table_entries": [judging(5, swapped.number_of("BLOCK"))]})
+    lab.switch.deploy(**PLAIN.keys(), keep_entries=True)
     assert lab.probe(PLAIN, key=5).verdict == CODES["BLOCK"]
 
 

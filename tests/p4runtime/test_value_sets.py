@@ -10,11 +10,13 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki import p4
+from tasuki.api import Drift
 from tasuki.errors import InputError
 from tasuki.p4 import Assign, Const, op, valid
 from tasuki.split import ALL_PASSES
+from tests.p4runtime.test_keeping import submit
 from tests.support.chains import differences, split_at_random
-from tests.support.p4runtime import MODIFY, Set
+from tests.support.p4runtime import MODIFY, Set, document
 from tests.support.programs import samples
 from tests.support.programs.samples import OUT, A, B, frame
 
@@ -65,6 +67,55 @@ def test_members_match_and_an_edit_of_them_alone_takes_effect(new_switch):
     assert [field.exact.value for field in member.match] == [b"\2", b"\1"]
     controller.set_pipeline(Set.VERIFY_AND_COMMIT, **config)
     assert not matches(switch, 2, 1)
+
+
+KEYS = {"program": program(), "p4info": None, "cpu_port": None}
+
+
+def set_members(controller, b: int) -> None:
+    match = [{"field_id": n, "exact": {"value": bytes([value])}} for n, value in ((1, 1), (2, b))]
+    set_id = controller.get_pipeline().p4info.value_sets[0].preamble.id
+    assert controller.write((MODIFY, p4r.ValueSetEntry(value_set_id=set_id, members=[{"match": match}]))) == [
+        "OK"
+    ]
+
+
+def members(switch) -> list[int]:
+    client = switch.rig.client
+    client.resume(switch.name)
+    client.wait_until_live(switch.name, client.deployment(switch.name).version)
+    return [b for b in range(5, 9) if matches(switch, 1, b)]
+
+
+def test_a_written_set_is_kept_discarded_and_brought_back_as_a_row_is(new_switch):
+    switch = new_switch(entries=filled([1, 7]), **KEYS)
+    client, drift = switch.rig.client, {"pairs": Drift(changed=1)}
+    set_members(switch.primary(), 5)
+    assert client.plan(switch.name, document(switch.vni, entries=filled([1, 7]), **KEYS)).drift == drift
+    switch.deploy(entries=filled([1, 7]), keep_entries=True, **KEYS)
+    assert (members(switch), client.drift(switch.name)) == ([5], drift)
+    assert (client.restore(switch.name, 1).discarded_rows, members(switch)) == (0, [5])
+    assert (submit(switch, entries=filled([1, 8]), **KEYS).discarded_rows, members(switch)) == (1, [8])
+    assert client.drift(switch.name) == {}
+    assert (client.restore(switch.name, 1).restored_rows, members(switch)) == (1, [5])
+
+
+def test_a_held_undo_does_not_revert_a_written_set(new_switch):
+    switch = new_switch(entries={}, **KEYS)
+    controller = switch.primary()
+    for b in (5, 6):
+        set_members(controller, b)
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.restore(switch.name, 2)
+    submit(switch, entries={}, **KEYS)
+    assert members(switch) == [6]
+
+
+def test_a_set_that_is_written_as_the_file_has_it_outlasts_an_undo(new_switch):
+    switch = new_switch(entries=filled([1, 7]), **KEYS)
+    switch.deploy(entries=filled([1, 8]), **KEYS)
+    set_members(switch.primary(), 8)
+    assert (switch.rig.client.restore(switch.name, 1).version, members(switch)) == (3, [8])
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -56,6 +56,8 @@ class Original(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     key: bytes
     row: Row | None
+    is_only_rated: bool = False
+    """Whether only its rates were written, so that the rest of the row is that version's own."""
 
 
 class WrittenRows(msgspec.Struct, omit_defaults=True):
@@ -127,6 +129,10 @@ def _mark_in(note: bytes) -> Mark:
     return msgspec.msgpack.decode(_fact_in(note), type=Mark)
 
 
+def original_in(note: bytes) -> Original:
+    return msgspec.msgpack.decode(_fact_in(note), type=Original)
+
+
 def key_without_a_place(version: int, key: bytes) -> bytes:
     """Return the key of an `Original` whose row the version that serves cannot name."""
     return items.encode({version: key})
@@ -186,7 +192,7 @@ class Recorded:
         found, step = [], items.WorkSlice(ITEMS_IN_A_STEP)
         schemas = self.later_schemas()
         for key, note in self.contents.spaces.get(originals_of(space), {}).items():
-            original = msgspec.msgpack.decode(_fact_in(note), type=Original)
+            original = original_in(note)
             if original.version in schemas:
                 found.append(HeldWrite(key, original, schemas[original.version]))
             if step.is_full_after(note):

@@ -44,6 +44,7 @@ from tasuki.entries.written import (
     key_without_a_place,
     marks_of,
     note_of,
+    original_in,
     originals_of,
 )
 from tasuki.p4.key_conversion import CannotFollowError
@@ -407,7 +408,11 @@ class JointTransaction:
         if serving.contents.get(SCHEMAS, encode(latest.number)) is None:
             transaction.put(SCHEMAS, encode(latest.number), note_of(latest.schema))
         key = key_without_a_place(latest.number, update.key) if key is None else key
-        transaction.put(originals_of(space), key, note_of(Original(latest.number, update.key, row)))
+        earlier = serving.contents.get(originals_of(space), key)
+        is_only_rated = update.sets_only_rates and (earlier is None or original_in(earlier).is_only_rated)
+        transaction.put(
+            originals_of(space), key, note_of(Original(latest.number, update.key, row, is_only_rated))
+        )
 
     def _require_fit(self, steps: Iterable[_Step], newest: VersionEntries) -> Rejection | None:
         """Reject a lineage's steps if one of the versions that share it could not hold their items."""

@@ -100,13 +100,22 @@ class SpaceMerge:
         return list(writes.values())
 
     def _as_it_was_made(self, held: HeldWrite) -> Write:
-        """Take a held write in its own shape, unless the origin's copy has parts that that shape lacks."""
+        """Take a held write in its own shape, unless the origin's copy has parts that that shape lacks.
+
+        Rates that were written alone go on the origin's copy too, unless the new file changes that row.
+        """
         job, (key, original, schema) = self._job, held
         row, copy = original.row, self._present.get(key)
         if row and copy:
             order = max(row.order, copy.order)  # An insert into either version ranks as an insert.
-            if job.follower_from(job.origin, to=schema).trims(self._space, copy):
-                return Write(job.follower, key, replace(copy, order=order), WRITTEN, original.version, key)
+            copied = Write(job.follower, key, replace(copy, order=order), WRITTEN, original.version, key)
+            is_changed = self._mode is Mode.MERGE and self._conversion.file_has_changed(
+                copied, self._files[0]
+            )
+            if (original.is_only_rated and not is_changed) or job.follower_from(job.origin, to=schema).trims(
+                self._space, copy
+            ):
+                return copied
             row = replace(row, order=order)
         return Write(job.follower_from(schema), original.key, row, WRITTEN, max(0, original.version), key)
 
