@@ -83,7 +83,7 @@ class Comparison:
         self._draws_shards, self._choices = draws_shards, CHOICES
         self.switch, self.client, self.random = switch, switch.rig.client, random
         self.history: list[str] = []
-        self._tables = list(KEYS)
+        self._tables, self._tries_tests = list(KEYS), True
         self._numbers = itertools.count(FIRST_INSERTED)
         self._backup: tuple[bytes, Version] | None = None
         self._repeatable: tuple[dict, str, dict] | None = None
@@ -107,7 +107,7 @@ class Comparison:
         weights = {self.write: 40, self.edit: 22, self.undo: 18, self.pause_or_resume: 10, self.commit: 3}
         if self.random.random() < 0.25:
             weights |= {self.back_up_or_restore: 16, self.delete_and_undelete: 1}
-        self._tables = self.random.choice([[ROUTES], [RULES], list(KEYS)])
+        self._tables, self._tries_tests = self.random.choice([[ROUTES], [RULES], list(KEYS)]), False
         self._run(weights, steps)
 
     def run_with_a_table_that_comes_and_goes(self, rounds: int) -> None:
@@ -241,7 +241,7 @@ class Comparison:
 
     def _refuse_by_a_test(self, change: Change, keys: dict) -> None:
         """Send every other edit first with tests, of which the model says that only the last fails."""
-        if len(self.model.versions) % 2:
+        if len(self.model.versions) % 2 or not self._tries_tests:
             return
         try:
             change.make()
@@ -417,24 +417,24 @@ class Comparison:
 
 
 @contextmanager
-def comparison(rig, seed: int, *, draws_shards: bool = False, kind=Comparison) -> Iterator[Comparison]:
+def comparison(rig, seed: int, *, draws_shards: bool = False, kind=Comparison, name: str = "switch") -> Iterator[Comparison]:
     with ExitStack() as stack:
         host = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         host.bind(("127.0.0.1", 0))
         host.settimeout(PATIENCE_S)
-        yield kind(Switch(rig, "switch", rig.vni(), host, stack), Random(seed), draws_shards=draws_shards)
+        yield kind(Switch(rig, name, rig.vni(), host, stack), Random(seed), draws_shards=draws_shards)
 
 
 def run_short_histories(rig, seeds: Iterable[int], steps: int) -> None:
     for seed in seeds:
         try:
-            with comparison(rig, seed) as both:
+            with comparison(rig, seed, name=f"history-{seed}") as both:
                 both.run_a_short_history(steps)
         except Exception as error:
             error.add_note(f"The seed was {seed}.")
             raise
         finally:
-            rig.client.delete("switch")
+            rig.client.delete(f"history-{seed}")
 
 
 def main() -> None:

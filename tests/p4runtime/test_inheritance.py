@@ -48,6 +48,15 @@ def test_accepting_a_loss_holds_for_one_request_and_is_no_part_of_the_version(ne
     ]
 
 
+def test_a_versions_tests_run_with_the_presets_that_it_inherits(new_switch):
+    def expecting(count: int) -> list[dict]:
+        return [{"port": 1, "in": samples.frame(a=1).hex(), "out_port": 2, "fields": {"h.out": count}}]
+
+    switch = new_switch(**USED.keys({1: 7}))
+    assert [code for code, *_ in losses(switch, **USED.keys(), tests=expecting(1))] == ["test_failed"]
+    assert submit(switch, **USED.keys(), tests=expecting(8)).version == 2
+
+
 def test_a_meter_with_written_rates_is_not_removed_by_default(new_switch):
     switch = new_switch(**with_cells(4))
     assert switch.primary().write((MODIFY, rates(1))) == ["OK"]

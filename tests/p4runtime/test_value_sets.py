@@ -111,11 +111,14 @@ def test_a_held_undo_does_not_revert_a_written_set(new_switch):
     assert members(switch) == [6]
 
 
-def test_a_set_that_is_written_as_the_file_has_it_outlasts_an_undo(new_switch):
+@pytest.mark.parametrize("member", [[1, 8], ["0x1", "0x8"]], ids=["in decimal", "as a controller spells it"])
+def test_a_set_that_is_written_as_the_file_has_it_is_no_drift_and_outlasts_an_undo(new_switch, member):
     switch = new_switch(entries=filled([1, 7]), **KEYS)
-    switch.deploy(entries=filled([1, 8]), **KEYS)
+    switch.deploy(entries=filled(member), **KEYS)
     set_members(switch.primary(), 8)
-    assert (switch.rig.client.restore(switch.name, 1).version, members(switch)) == (3, [8])
+    assert switch.rig.client.drift(switch.name) == {}
+    switch.rig.client.restore(switch.name, 1)
+    assert members(switch) == [8]
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -84,7 +84,8 @@ def sets_unlike_the_files(document: bytes, file: bytes) -> list[str]:
     own, given = (
         settings_in(each, keys["program"], p4info_in(keys)).value_sets for each in (keys, keys_in(file))
     )
-    return [name for name in sorted({*own, *given}) if own.get(name, []) != given.get(name, [])]
+    are_alike = declared_value_sets(keys).are_alike
+    return [name for name in sorted({*own, *given}) if not are_alike(name, own.get(name, []), given.get(name, []))]
 
 
 def written_sets_in(document: bytes, names: Mapping[str, int]) -> WrittenSets:
@@ -151,7 +152,10 @@ class _SettingsMerge:
 
     def _file_has_changed(self, earlier: bytes, name: str) -> bool:
         before = (each.value_sets.get(name, []) for each in (_as_given(earlier), self._as_followed(earlier)))
-        return self._file_sets.get(name, []) not in before
+        return not any(self._is_as_the_file(name, each) for each in before)
+
+    def _is_as_the_file(self, name: str, members: list[Member] | None) -> bool:
+        return members is not None and self._declared.are_alike(name, members, self._file_sets.get(name, []))
 
     def _members_for(self, document: bytes, name: str) -> list[Member] | None:
         """Return a document's members of a set as the new version would have them, if they can follow."""
@@ -179,7 +183,7 @@ class _SettingsMerge:
         document = self._edit.origin.document
         present, had = _as_given(document).value_sets, declared_value_sets(keys_in(document))
         for name in sorted({*present, *self._file_sets}):
-            if had.has(name) and self._members_for(document, name) != self._file_sets.get(name, []):
+            if had.has(name) and not self._is_as_the_file(name, self._members_for(document, name)):
                 self._take(document, name, 0)
 
     def _bring_back(self, settled: set[str]) -> None:
@@ -194,7 +198,7 @@ class _SettingsMerge:
                     name,
                     max(0, each.names[name]) if edit.withdraws_after is None else edit.number,
                 ):
-                    self._kept.restored += self._sets[name] != self._file_sets.get(name, [])
+                    self._kept.restored += not self._is_as_the_file(name, self._sets[name])
 
     def _take_the_controllers_write(self) -> None:
         before, after = self._as_followed(self._edit.origin.document).value_sets, self._own.value_sets
@@ -210,7 +214,7 @@ class _SettingsMerge:
             if not self._declared.has(name):
                 kept.discarded += [name] * had_members
                 kept.orphaned += [name] * (had_members and self._edit.mode is not Mode.REPLACE)
-            elif self._members_for(version.document, name) != self._sets.get(name, []):
+            elif (members := self._members_for(version.document, name)) is None or not self._declared.are_alike(name, members, self._sets.get(name, [])):
                 kept.discarded.append(name)
         kept.set_aside = [written_sets_in(*each) for each in by_document.items()]
 

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from tasuki import p4
+from tasuki.errors import InputError
 from tasuki.p4.bmv2.schema import StateJson
 from tasuki.p4.faults import Value, read_number
 from tasuki.p4.key_conversion import MeaningLostError, recoded
@@ -63,6 +64,19 @@ class DeclaredValueSets:
 
     def has(self, value_set: str) -> bool:
         return value_set in self._externs.value_sets
+
+    def are_alike(self, value_set: str, one: list[Member], other: list[Member]) -> bool:
+        """Say whether two lists have the same members, however those are spelt and ordered."""
+
+        def numbers(members: list[Member]) -> set[tuple[int, ...]]:
+            lists = (member if isinstance(member, list) else [member] for member in members)
+            return {tuple(map(read_number, each, self.key_bits(value_set))) for each in lists}
+
+        if one == other or not (one and other and self.has(value_set)):
+            return one == other
+        with contextlib.suppress(InputError):  # The compiler says what is wrong with a member.
+            return numbers(one) == numbers(other)
+        return False
 
     def lacks_a_field_of(self, key: _Key) -> bool:
         headers = self._program.headers
