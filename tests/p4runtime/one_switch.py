@@ -31,6 +31,7 @@ import pytest
 from tasuki import api, store
 from tasuki.cli.store import _on_store
 from tasuki.control.leading.parcels import parcel_of
+from tasuki.errors import NotFoundError
 from tasuki.workload import clos
 from tests.p4runtime.conftest import Switch
 from tests.p4runtime.entries_model import (
@@ -417,7 +418,9 @@ class Comparison:
 
 
 @contextmanager
-def comparison(rig, seed: int, *, draws_shards: bool = False, kind=Comparison, name: str = "switch") -> Iterator[Comparison]:
+def comparison(
+    rig, seed: int, *, draws_shards: bool = False, kind=Comparison, name: str = "switch"
+) -> Iterator[Comparison]:
     with ExitStack() as stack:
         host = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         host.bind(("127.0.0.1", 0))
@@ -434,7 +437,8 @@ def run_short_histories(rig, seeds: Iterable[int], steps: int) -> None:
             error.add_note(f"The seed was {seed}.")
             raise
         finally:
-            rig.client.delete(f"history-{seed}")
+            with suppress(NotFoundError):  # Its first version may have been refused.
+                rig.client.delete(f"history-{seed}")
 
 
 def main() -> None:

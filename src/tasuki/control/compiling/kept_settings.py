@@ -85,7 +85,9 @@ def sets_unlike_the_files(document: bytes, file: bytes) -> list[str]:
         settings_in(each, keys["program"], p4info_in(keys)).value_sets for each in (keys, keys_in(file))
     )
     are_alike = declared_value_sets(keys).are_alike
-    return [name for name in sorted({*own, *given}) if not are_alike(name, own.get(name, []), given.get(name, []))]
+    return [
+        name for name in sorted({*own, *given}) if not are_alike(name, own.get(name, []), given.get(name, []))
+    ]
 
 
 def written_sets_in(document: bytes, names: Mapping[str, int]) -> WrittenSets:
@@ -214,7 +216,9 @@ class _SettingsMerge:
             if not self._declared.has(name):
                 kept.discarded += [name] * had_members
                 kept.orphaned += [name] * (had_members and self._edit.mode is not Mode.REPLACE)
-            elif (members := self._members_for(version.document, name)) is None or not self._declared.are_alike(name, members, self._sets.get(name, [])):
+            elif (
+                members := self._members_for(version.document, name)
+            ) is None or not self._declared.are_alike(name, members, self._sets.get(name, [])):
                 kept.discarded.append(name)
         kept.set_aside = [written_sets_in(*each) for each in by_document.items()]
 
