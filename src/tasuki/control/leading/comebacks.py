@@ -93,5 +93,5 @@ class SavedEntries:
 def _require_capacity(catalog: Catalog, contents: Contents) -> None:
     """Every write has fitted its table, so this refuses only a log that is another catalog's."""
     for space, held in contents.spaces.items():
-        if catalog.schema.can_hold(space) and len(held) > catalog.schema.capacity(space):
+        if 0 < catalog.schema.capacity(space) < len(held):  # A log has sessions for either pipeline.
             raise InputError(f"The saved entries do not fit {space}.")
