@@ -51,6 +51,8 @@ class Write:
     restored_in: int = 0
     longer: tuple[tuple[int, Shape, Row], ...] = ()
     """The row as it was before each version that did without its offset."""
+    is_unknown_to: int = 0
+    """For the deletion of a row that no version had by then, the number of the next version."""
 
 
 Writes = dict[tuple, Write]
@@ -293,7 +295,14 @@ class Change:
         version, restores = self.version, self.restores
         if write.row is None:
             can_follow = version.has_the_key(write.shape, table, key)
-            return Write(version.shape, None, None, write.restored_in) if can_follow else None
+            if (
+                restores
+                and not restores.has_served
+                and 0 < write.is_unknown_to <= restores.number
+                and key in restores.ranks[table] | restores.file[table]
+            ):
+                raise UnspecifiedError
+            return replace(write, shape=version.shape, over=None) if can_follow else None
         if not (row := version.converted(write.shape, table, key, write.row, may_drop=bool(restores))):
             return None
         longer = write.longer
@@ -351,9 +360,10 @@ class Change:
         """More rows than a table has room for get an edit refused. "An undo discards what does not fit." """
         aged = {key: (0, write) for key, write in staying.items()} | returning
         count = sum(map(bool, (rows | {key: write.row for key, (_, write) in aged.items()}).values()))
-        added = sorted(
+        added = [
             (age, write.row.order, key) for key, (age, write) in aged.items() if write.row and key not in rows
-        )
+        ]
+        added.sort(key=lambda each: each[:2])
         if (surplus := count - self.version.capacity(table)) > 0:
             if not self.restores:
                 raise RefusedError
@@ -412,7 +422,7 @@ class Change:
 
 
 class UnspecifiedError(Exception):
-    """The manual does not say which of some rows from files an undo does without."""
+    """The manual does not say which files' rows an undo has no room for, or when a deletion is forgotten."""
 
 
 @dataclass
@@ -458,8 +468,11 @@ class Model:
         """The manual: "A row is written once you insert, modify or delete it, even to what the file has." """
         latest, serving = self.latest, self.serving
         row = row and row._replace(order=latest.tables[table].get(key, row).order)
+        is_known = any(each.row_beneath(table, key, Write(latest.shape, None)) for each in self.versions)
         latest.put(table, key, row)
-        latest.written[latest.cell(table, key)] = write = Write(latest.shape, row)
+        latest.written[latest.cell(table, key)] = write = Write(
+            latest.shape, row, is_unknown_to=0 if row or is_known else latest.number + 1
+        )
         if serving is latest:
             return
         if row:

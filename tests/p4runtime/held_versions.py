@@ -39,7 +39,7 @@ class HeldVersions(Comparison):
             if self.random.random() < 0.35:
                 self._hold_an_undo()
                 continue
-            version, keeps = self._draw_edit(), self.random.choice([None, None, True, True, False])
+            version, keeps = self._draw_a_near_version(), self.random.choice([None, None, True, True, False])
             with contextlib.suppress(api.RefusedError):
                 submit(self.switch, **self._keys_of(version), keep_entries=keeps, accept_loss=True)
                 self.history.append(f"held {version.shape} {version.file} {version.added_offset} {keeps=}")
@@ -52,14 +52,14 @@ class HeldVersions(Comparison):
         self.history.append(f"held undo to {abandoned}")
         self.client.restore(self.switch.name, abandoned)
 
-    def _draw_edit(self) -> Version:
+    def _draw_a_near_version(self) -> Version:
         version = self._draw_version(self._draw_shape())
         if self.random.random() < 0.6:
             self._stay_near_the_last_file(version)
         return version
 
     def _try_an_edit(self) -> bool:
-        version = self._draw_edit()
+        version = self._draw_a_near_version()
         self.history.append(f"edit {version.shape} {version.file} {version.added_offset}")
         change, keys = self.model.change_to(version), self._keys_of(version)
         expected = {"data_loss"} if self._orphans_rows(change) else set()

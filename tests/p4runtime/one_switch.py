@@ -79,21 +79,44 @@ def _by_match(row: dict) -> str:
     return str(row["match"])
 
 
+def assert_listed_as_in(version: Version, listed: list[dict]) -> None:
+    for table in (ROUTES, RULES):
+        found = [row for row in listed if row["table"] == table]
+        expected = [(version.spelt(table, key, row), row) for key, row in version.tables[table].items()]
+        assert sorted(found, key=_by_match) == sorted((each for each, _ in expected), key=_by_match), (
+            found,
+            expected,
+        )
+        if table == RULES:
+            ranked = [row for _, row in sorted(expected, key=lambda each: found.index(each[0]))]
+            assert not any(outranks(b, a) for a, b in itertools.combinations(ranked, 2)), (
+                found,
+                expected,
+            )
+
+
 class Comparison:
     def __init__(self, switch: Switch, random: Random, *, draws_shards: bool) -> None:
-        self._draws_shards, self._choices = draws_shards, CHOICES
-        self.switch, self.client, self.random = switch, switch.rig.client, random
+        self.switch, self.client = switch, switch.rig.client
+        self._prepare(random, draws_shards=draws_shards)
+        self._backup: tuple[bytes, Version] | None = None
+        self._repeatable: tuple[dict, str, dict] | None = None
+        switch.deploy(**self._keys_of(self._first_version()))
+        self._controller = switch.primary()
+
+    def _prepare(self, random: Random, *, draws_shards: bool) -> None:
+        self.random, self._draws_shards, self._choices = random, draws_shards, CHOICES
         self.history: list[str] = []
         self._tables, self._tries_tests = list(KEYS), True
         self._numbers = itertools.count(FIRST_INSERTED)
-        self._backup: tuple[bytes, Version] | None = None
-        self._repeatable: tuple[dict, str, dict] | None = None
-        first = self._draw_version(Shape(wide_parameters=WIDE_PARAMETERS[-1] * draws_shards))
-        self.model = Model(first, first)
-        switch.deploy(**self._keys_of(first))
+
+    def _first_version(self) -> Version:
+        first = self._draw_version(Shape(wide_parameters=WIDE_PARAMETERS[-1] * self._draws_shards))
+        self.history.append(f"first {first}")
         first.tables, first.ranks = copy.deepcopy(first.file), copy.deepcopy(first.file)
+        self.model = Model(first, first)
         self.model.acknowledge(first)
-        self._controller = switch.primary()
+        return first
 
     def run(self, steps: int, *, with_faults: bool) -> None:
         weights = {self.write: 60, self.repeat: 3, self.edit: 16, self.undo: 6, self.pause_or_resume: 3}
@@ -134,19 +157,7 @@ class Comparison:
     def compare(self) -> None:
         latest, serving = self.model.latest, self.model.serving
         listed = self.client.entries(self.switch.name).table_entries
-        for table in (ROUTES, RULES):
-            found = [row for row in listed if row["table"] == table]
-            expected = [(latest.spelt(table, key, row), row) for key, row in latest.tables[table].items()]
-            assert sorted(found, key=_by_match) == sorted((each for each, _ in expected), key=_by_match), (
-                found,
-                expected,
-            )
-            if table == RULES:
-                ranked = [row for _, row in sorted(expected, key=lambda each: found.index(each[0]))]
-                assert not any(outranks(b, a) for a, b in itertools.combinations(ranked, 2)), (
-                    found,
-                    expected,
-                )
+        assert_listed_as_in(latest, listed)
         sessions = [
             each.clone_session_entry.replicas[0].instance for each in self._controller.read(session(0))
         ]
@@ -161,11 +172,11 @@ class Comparison:
 
     # Writes
 
-    def write(self) -> None:
+    def _draw_write(self) -> tuple[int, str, object, Row] | None:
         model, random, number = self.model, self.random, next(self._numbers)
         tables = [table for table in self._tables if model.latest.capacity(table)]
         if not tables:
-            return
+            return None
         table = random.choice(tables)
         key, row = random.choice(model.latest.keys(table)), self._draw_row(table, model.latest.shape, number)
         row = row._replace(has_metadata=table == SESSIONS)
@@ -176,11 +187,17 @@ class Comparison:
         sensible = [MODIFY, DELETE, DELETE] if key in model.latest.tables[table] else [INSERT]
         verb = random.choice([*sensible * 4, INSERT, MODIFY, DELETE])
         self.history.append(f"write {verb} {table} {key} {row}")
+        return verb, table, key, row
+
+    def write(self) -> None:
+        if (drawn := self._draw_write()) is None:
+            return
+        (verb, table, key, row), model = drawn, self.model
         expected = model.can_write(verb, table, key, row)
 
         def outcome() -> str | None:
             """An older version still closes for a moment, and its bank takes room throughout a pause."""
-            refusal = self._try_write(verb, table, key, row, f"key-{self.switch.vni}-{number}")
+            refusal = self._try_write(verb, table, key, row, f"key-{self.switch.vni}-{row.order}")
             if expected and refusal and not (model.is_paused and "two versions" in refusal):
                 if self.history[-1] != (line := f"refused: {refusal}"):
                     self.history.append(line)
@@ -214,7 +231,7 @@ class Comparison:
 
     # Versions
 
-    def edit(self, **fixed) -> None:
+    def _draw_edit(self, **fixed) -> tuple[Version, bool | None]:
         version, keeps = (
             self._draw_version(replace(self._draw_shape(), **fixed)),
             self.random.choice([None, None, None, True, False]),
@@ -222,6 +239,10 @@ class Comparison:
         if self.random.random() < 0.5:
             self._stay_near_the_last_file(version)
         self.history.append(f"edit {version} keeps={keeps}")
+        return version, keeps
+
+    def edit(self, **fixed) -> None:
+        version, keeps = self._draw_edit(**fixed)
         keys = self._keys_of(version) | ({} if keeps is None else {"keep_entries": keeps})
         self._refuse_by_a_test(self.model.change_to(version, keeps), keys)
         if self._orphans_rows(self.model.change_to(version, keeps)):

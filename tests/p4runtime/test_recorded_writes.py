@@ -64,6 +64,13 @@ def test_a_deleted_row_stays_deleted_although_a_controllers_version_lacked_its_t
     assert rows_of(switch) == [rule(2, 22)]
 
 
+def test_a_const_entry_of_the_last_file_is_no_row_that_the_next_file_changes(new_switch):
+    switch = new_switch(**Shape(has_const_routes=True).keys())
+    reconcile(switch.primary(), PLAIN)
+    write(switch, insert=[route(2, 80)])
+    assert (submit(switch, **PLAIN.keys()).discarded_rows, rows_of(switch)) == (0, [route(2, 80)])
+
+
 def test_the_document_of_a_controllers_version_has_the_rows_of_its_owned_tables(new_switch):
     switch = new_switch(**PLAIN.keys(route(1, 11), owned_tables=["routes"]))
     reconcile(switch.primary(), Shape(key_bits=16))

@@ -77,6 +77,12 @@ class WrittenRows(msgspec.Struct, omit_defaults=True):
         """List the `writes`, and then the `untrimmed` rows."""
         return [*self.writes.items(), *self.untrimmed.items()]
 
+    def as_keys(self) -> Catalog:
+        """Return a catalog that has the key of each write which is no deletion, with an empty value."""
+        return Catalog(
+            self.schema, {s: {key: b"" for key in rows if rows[key]} for s, rows in self.writes.items()}
+        )
+
     def touches(self, space: Space) -> bool:
         return space in self.writes or space in self.untrimmed
 

@@ -64,12 +64,7 @@ class UndoableKeys:
         return []
 
     async def _in_blobs(self, version: Version) -> list[Catalog]:
-        return [
-            Catalog(
-                each.schema, {s: {key: b"" for key in rows if rows[key]} for s, rows in each.writes.items()}
-            )
-            for each in await rows_an_undo_may_write(self._blobs, [version])
-        ]
+        return [each.as_keys() for each in await rows_an_undo_may_write(self._blobs, [version])]
 
 
 def _size_of(keys: _Keys) -> int:

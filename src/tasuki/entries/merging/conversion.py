@@ -76,8 +76,9 @@ class RowConversion:
         return row if body is row.body else replace(row, body=body)
 
     def row_beneath(self, write: Write, earlier: EarlierFile) -> Row | None:
-        """Return the row that an earlier file has where a write is."""
-        if earlier.rows:
+        """Return the row that an earlier file has where a write is. A const entry is beneath only its rates."""
+        is_writable = earlier.schema.is_writable(self.space)
+        if earlier.rows and is_writable == write.follower.origin.is_writable(self.space):
             with contextlib.suppress(CannotFollowError):
                 follower = self.job.follower_from(write.follower.origin, to=earlier.schema)
                 return earlier.rows.get(follower.key(self.space, write.key, earlier.rows))
