@@ -76,8 +76,8 @@ class Version:
     discarded: Writes = field(default_factory=dict)
     own: Writes = field(default_factory=dict)
     """The rows that it has written itself, by keeping them or by bringing them back."""
-    completed: dict[tuple, tuple[Write, Write]] = field(default_factory=dict)
-    """Each write to which it has given an offset back, before and after."""
+    completed: Writes = field(default_factory=dict)
+    """Each write to which it has given an offset back."""
     ranks: dict[str, Table] = field(default_factory=dict)
     has_served: bool = False
     withdraws_after: int | None = None
@@ -303,22 +303,23 @@ class Change:
             ):
                 raise UnspecifiedError
             return replace(write, shape=version.shape, over=None) if can_follow else None
-        if not (row := version.converted(write.shape, table, key, write.row, may_drop=bool(restores))):
+        whole = restores and self._with_its_offset(table, key, write)
+        if not (
+            row := whole or version.converted(write.shape, table, key, write.row, may_drop=bool(restores))
+        ):
             return None
         longer = write.longer
         if write.row.offset is not None and row.offset is None:
             longer += ((version.number, write.shape, write.row),)
-        followed = Write(version.shape, row, None, write.restored_in, longer)
-        if restores and (whole := self._with_its_offset(table, key, write)):
-            version.completed[version.cell(table, key)] = write, replace(followed, row=whole)
-            return replace(followed, row=whole._replace(order=row.order))
+        followed = Write(version.shape, row._replace(order=write.row.order), None, write.restored_in, longer)
+        version.completed |= {version.cell(table, key): followed} if whole else {}
         return followed
 
     def _with_its_offset(self, table: str, key, write: Write) -> Row | None:
         restores = self.restores
         forms = [(shape, row) for number, shape, row in write.longer if number > restores.number]
-        before, after = restores.completed.get(restores.cell(table, key), (None, None))
-        if before and not restores.has_served and write.longer and write.longer[0][0] <= restores.number:
+        after = restores.completed.get(restores.cell(table, key))
+        if after and not restores.has_served and write.longer and write.longer[0][0] <= restores.number:
             forms.insert(0, (after.shape, after.row))
         rows = (self.version.converted(shape, table, key, row, may_drop=True) for shape, row in forms)
         return next(filter(None, rows), None)

@@ -265,6 +265,14 @@ def test_a_trimmed_row_gets_its_argument_back_although_a_file_has_given_it_too(n
     assert met(switch, 1).route == 17
 
 
+def test_a_trimmed_row_gets_its_argument_back_in_a_version_that_has_no_added_params(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**WITH_OFFSET.keys())
+    write(switch, insert=[offset_route(1, 10, 7)])
+    assert [undo(switch, version).discarded_rows for version in (1, 2)] == [0, 0]
+    assert met(switch, 1).route == 17
+
+
 def trimmed(new_switch):
     """Version 3 serves, and has done without the offset 7 of a route that was written to version 2."""
     switch = new_switch(**PLAIN.keys())

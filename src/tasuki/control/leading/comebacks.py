@@ -21,7 +21,9 @@ from tasuki.entries.merging.restoring import restore
 from tasuki.entries.written import Recorded
 from tasuki.errors import InputError
 from tasuki.rollout import Deployment, Submission
+from tasuki.rollout.intent.comebacks import inheritance_of_first
 from tasuki.rollout.model.deletion_records import Remains
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.writes import KeptEntries
 from tasuki.writes.replaying import replay
 from tasuki.writes.saved_logs import SavedLog, compacted
@@ -35,6 +37,7 @@ class SavedEntries:
     submission: Submission
     remains: Remains
     known: Deployment | None
+    inheritance: Inheritance
 
     async def put_into(self, outcome: MergeOutcome) -> MergeOutcome:
         """Complete the merge of a version that keeps none of the present entries."""
@@ -66,7 +69,7 @@ class SavedEntries:
         has_sessions = any(contents.spaces[space] for space in sessions)
         clones = frozenset(space.name for space in sessions if has_sessions)
         kept = KeptEntries(lineage, encoded_catalog, clones)
-        document = replace(outcome.document, kept=kept, restored_presets=version.given_presets)
+        document = replace(outcome.document, kept=kept, saved_inheritance=self._saved_inheritance)
         change = replace(
             outcome.change,
             file=version.file,
@@ -86,6 +89,14 @@ class SavedEntries:
         return await run(partial(entries_of_schema_7, document.request.name, stored, written), self._tenant)
 
     @property
+    def _saved_inheritance(self) -> Inheritance:
+        """A deployment that exists keeps its own arrays. The presets are restored as for an undo."""
+        arrays = (
+            self.inheritance if self.known else inheritance_of_first(self.remains, self.submission.fresh_id)
+        )
+        return replace(arrays, restored_presets=self.remains.version.given_presets)
+
+    @property
     def _tenant(self) -> str | None:
         return self.submission.caller.tenant
 
@@ -93,5 +104,6 @@ class SavedEntries:
 def _require_capacity(catalog: Catalog, contents: Contents) -> None:
     """Every write has fitted its table, so this refuses only a log that is another catalog's."""
     for space, held in contents.spaces.items():
-        if 0 < catalog.schema.capacity(space) < len(held):  # A log has sessions for either pipeline.
+        # A table may have more const entries than its size. A log has sessions for either pipeline.
+        if 0 < max(catalog.schema.capacity(space), len(catalog.base.get(space, ()))) < len(held):
             raise InputError(f"The saved entries do not fit {space}.")

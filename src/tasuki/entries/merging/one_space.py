@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.edits import Mode, Successors, Undo
+from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
 from tasuki.entries.merging import layout, ranking, shortcuts
 from tasuki.entries.merging.conversion import EarlierFile, RowConversion, Write
@@ -25,6 +26,8 @@ class _Staying(msgspec.Struct, gc=False):
     row: Row | None
     age: int = 0
     """0 for a write of the origin. One that comes back has more, the earlier it was discarded."""
+    is_untrimmed: bool = False
+    """Whether an undo has given it rates or arguments back."""
 
 
 class SpaceMerge:
@@ -41,6 +44,8 @@ class SpaceMerge:
         """The new key of each of the origin's rows that stays, by its key there."""
         self._files: dict[int, EarlierFile] = {}
         """The last file under 0, and those of held versions under their numbers."""
+        self._untrimmed: dict[bytes, list[tuple[int, Follower, Row]]] = {}
+        """For an undo, each row as it was before a version trimmed it, by that version, oldest first."""
         self._conversion = RowConversion(job, space, {}, {})
 
     def run(self, *, may_keep_its_log: bool) -> Steps[None]:
@@ -50,6 +55,7 @@ class SpaceMerge:
         if not self._is_gone:
             file = yield from job.new_file_rows(space)
             self._conversion = RowConversion(job, space, file, (yield from self._const_rows()))
+            yield from self._find_untrimmed_rows()
         for number, each in {0: job.edit.last_file, **job.edit.held_files}.items():
             self._files[number] = yield from self._earlier_file(each)
 
@@ -144,7 +150,7 @@ class SpaceMerge:
         job, space, follower = self._job, self._space, write.follower
         try:
             new_key = self._conversion.key(follower, write.key)
-            row = self._conversion.row(follower, new_key, write.row)
+            staying = self._converted(write, new_key)
             if (rival := self._staying.get(new_key)) and rival.row:
                 raise CannotFollowError("the table's keys cannot tell it from another row")
         except MeaningLostError as error:
@@ -158,12 +164,23 @@ class SpaceMerge:
         if write.row and write.row.rates and (why := follower.why_rates_are_lost(space)):
             job.merged.lost_meanings.setdefault(space.name, why)
         const = self._conversion.const_rows.get(new_key)
-        if const and not (row and row.rates):
+        if const and not (staying.row and staying.row.rates):
             return False
         if const and write.row and write.row.body != const.body:
             self._discarded.append(write)
-        self._staying[new_key] = _Staying(write, row)
+        self._staying[new_key] = staying
         return True
+
+    def _converted(self, write: Write, new_key: bytes, age: int = 0) -> _Staying:
+        """An undo gives a row the rates and arguments that it has lost since, unless it was written again."""
+        for number, follower, whole in self._untrimmed.get(new_key, ()):
+            with contextlib.suppress(CannotFollowError):
+                if write.row and 0 < write.mark.trimmed_in <= number:
+                    whole = Row(write.row.order, whole.body, whole.rates, write.row.cell)
+                    return _Staying(
+                        write, self._conversion.row(follower, new_key, whole), age, is_untrimmed=True
+                    )
+        return _Staying(write, self._conversion.row(write.follower, new_key, write.row), age)
 
     def _keep_unwritten_rows(self, writes: list[Write]) -> Steps[None]:
         """Start from the origin's other rows. The new version's own document fills only what is new."""
@@ -212,7 +229,7 @@ class SpaceMerge:
                 if new_key in settled:
                     continue
                 settled.add(new_key)
-                staying = _Staying(write, conversion.row(write.follower, new_key, write.row), age)
+                staying = self._converted(write, new_key, age)
                 # A deletion comes back only if there is a row for it to delete.
                 if new_key not in conversion.const_rows or (staying.row and staying.row.rates):
                     (self._staying if write.row or new_key in conversion.file else deletions)[new_key] = (
@@ -228,29 +245,21 @@ class SpaceMerge:
                 if number == undo.number or mark.restored_in <= undo.withdraws_after:
                     yield age, Write(follower, key, row, mark)
 
-    def _give_back_what_was_trimmed(self) -> Steps[set[bytes]]:
-        """Give rows the rates and arguments that they had in the restored version. Return their keys."""
-        job, space, conversion, completed = self._job, self._space, self._conversion, set[bytes]()
+    def _find_untrimmed_rows(self) -> Steps[None]:
+        job = self._job
         for number, each in reversed(job.earlier_rows):
             follower = job.follower_from(each.schema)
-            for key, whole in each.untrimmed.get(space, {}).items():
-                if job.step.is_full_after(whole.body):
+            for key, whole in each.untrimmed.get(self._space, {}).items():
+                if job.step.is_full_after(None):
                     yield
                 with contextlib.suppress(CannotFollowError):
-                    staying = self._staying.get(new_key := conversion.key(follower, key))
-                    is_unchanged = staying and 0 < staying.write.mark.trimmed_in <= number
-                    if staying and staying.row and is_unchanged and new_key not in completed:
-                        row = conversion.row(follower, new_key, whole) or whole
-                        job.merged.restored_rows += bool(row.rates and not (staying.row.rates or staying.age))
-                        staying.row = replace(staying.row, body=row.body, rates=row.rates)
-                        completed.add(new_key)
-        return completed
+                    new_key = self._conversion.key(follower, key)
+                    self._untrimmed.setdefault(new_key, []).append((number, follower, whole))
 
     # The new rows
 
     def _put_on_top(self) -> Steps[None]:
         job, space, rows = self._job, self._space, self._rows
-        completed = (yield from self._give_back_what_was_trimmed()) if self._mode is Mode.UNDO else set()
         rows |= self._conversion.const_rows
         self._leave_out_what_has_no_room()
         for key, staying in self._staying.items():
@@ -260,7 +269,8 @@ class SpaceMerge:
             if staying.age:
                 job.merged.restored_rows += not are_alike(row, rows.get(key))
                 job.merged.own_rows.rows.add(space, key, row := row and replace(row, cell=None), mark)
-            elif row and key in completed:
+            elif row and write.row and staying.is_untrimmed:
+                job.merged.restored_rows += bool(row.rates and not write.row.rates)
                 job.merged.own_rows.rows.untrimmed.setdefault(space, {})[key] = row
             if row and write.key_in_origin is not None:
                 self._kept[write.key_in_origin] = key

@@ -10,10 +10,10 @@ may be numbered anew.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import replace
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
+from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, PacketBatch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
@@ -22,7 +22,6 @@ from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.traffic.strays import StrayAllowance, Strays
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.marks import NO_MARK
-from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_records, vxlan_header
 from tasuki.forwarding.room import TURN_BYTES
 
@@ -64,10 +63,10 @@ class RackPorts:
     def await_new_routes(self) -> None:
         """Has the ports that were told to drop their packets, for lack of a path, buffer them instead."""
         for entrance in list(self._rules.entrances.values()):
-            routes, groups = entrance.generation.routes, entrance.entry.groups
-            dropping = [(entrance.index, group) for group in groups if entrance.drops(group)]
+            dropping = [group for group in entrance.own_groups if entrance.drops(group.number)]
             if dropping and entrance.has_input:
-                entrance.generation.routes = replace(routes, waits=(*routes.waits, *dropping))
+                for group in dropping:
+                    group.waits = True
                 self._rules.open(entrance)
 
     # Packets that wait in the loop for a lease
@@ -204,7 +203,7 @@ class RackPorts:
         self._sort_output()
         for vni, entrance in self._rules.entrances.items():
             if isinstance(vni, int) and entrance.has_input:
-                self._enter_strays_of(vni, entrance.generation.routes)
+                self._enter_strays_of(vni, entrance.generation)
         self._loop.keep_strays(self.strays.wanted_bytes)
         self._books.uncounted = True
         self._sort_output()
@@ -229,13 +228,13 @@ class RackPorts:
             self._books.count_outside(deployment, "entered", packets)
             self._books.count_outside(deployment, "no_path", packets)
 
-    def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
+    def _enter_strays_of(self, vni: int, generation: NodeGeneration) -> None:
         if not (lots := self.strays.take(vni)):
             return
-        allowance = StrayAllowance(routes, vni)
+        allowance = StrayAllowance(generation.demand_by_vni[vni])
         for lot in lots:
             if lot.is_barred:
-                self.count_strays(routes.deployment, lot.packets)
+                self.count_strays(generation.routes.deployment, lot.packets)
             else:
                 allowance.spend_on(lot.records)
                 self._loop.enter(lot.records)
