@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from tasuki.entries import ItemKind
+from tasuki.entries import Changes, ItemKind
 from tasuki.entries.items import encode
+from tasuki.entries.written import are_marks
 from tasuki.forwarding.feeds import FeedRecord
 from tasuki.writes import log
 
@@ -29,6 +30,14 @@ class SavedLog(msgspec.Struct, frozen=True):
     def decode(cls, blob: bytes) -> "SavedLog":
         return msgspec.msgpack.decode(blob, type=cls)
 
+    def with_changes(self, changes: Changes) -> "SavedLog":
+        revision = log.revision_after(self.revision)
+        return (
+            SavedLog(revision, [*self.records, log.record_of(revision, changes)], self.writes)
+            if changes
+            else self
+        )
+
     def as_first_version(self) -> tuple[int, log.StoredWrites]:
         """Return a lineage, and the writes of a new deployment whose first version has this log as that."""
         lineage = log.branch_number(1, 1)
@@ -39,13 +48,16 @@ class SavedLog(msgspec.Struct, frozen=True):
 
 
 def compacted(blob: bytes) -> bytes:
-    """Compact an encoded `SavedLog`. Its notes go, since they are about versions that a pause held back."""
+    """Compact an encoded `SavedLog`. Its originals go, since they are of versions that never served."""
     saved = SavedLog.decode(blob)
-    without_notes = [
-        FeedRecord(each.revision, {s: c for s, c in each.changes.items() if s.kind is not ItemKind.NOTE})
+    without_originals = [
+        FeedRecord(
+            each.revision,
+            {s: c for s, c in each.changes.items() if s.kind is not ItemKind.NOTE or are_marks(s)},
+        )
         for each in saved.records
     ]
-    return encode(SavedLog(saved.revision, log.compact(without_notes), saved.writes))
+    return encode(SavedLog(saved.revision, log.compact(without_originals), saved.writes))
 
 
 def ledger_values(deployment: str, stored: log.StoredWrites) -> dict[str, bytes]:

@@ -21,6 +21,7 @@ from tasuki.entries.banks import dump_bank
 from tasuki.entries.edits import EntriesEdit, Merged, Mode, Successors
 from tasuki.entries.merging import merge
 from tasuki.entries.rows import Rows, rows_in
+from tasuki.entries.written import Recorded
 from tasuki.forwarding.feeds import FeedRecord
 from tasuki.p4.rekeying import KeyChange, are_numbered_alike
 from tasuki.rollout import Build, Release, State
@@ -130,7 +131,7 @@ async def _merged(name: str, body: bytes, old: _ReleaseEntries, new: _ReleaseEnt
     }
     given = Catalog(replace(new.catalog.schema, tables=tables), new.contents.spaces)
     return await in_steps(
-        merge(old.catalog, old.contents, EntriesEdit(Mode.REPLACE, given, given, old.catalog))
+        merge(Recorded(0, old.catalog, old.contents), EntriesEdit(Mode.REPLACE, given, given, old.catalog))
     )
 
 
