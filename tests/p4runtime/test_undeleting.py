@@ -7,7 +7,7 @@ from tasuki.errors import ConflictError
 from tests.cluster.test_up import tasuki
 from tests.p4runtime import test_language
 from tests.p4runtime.test_externs import row
-from tests.p4runtime.test_keeping import instances, met, rates, submit, write
+from tests.p4runtime.test_keeping import instances, met, rates, submit, undo, write
 from tests.p4runtime.test_merging import PLAIN, reconcile, write_a_group
 from tests.p4runtime.test_replication import session
 from tests.p4runtime.test_truthfulness import HOST, cell
@@ -221,3 +221,48 @@ def test_a_backup_brings_a_gone_deployments_cells_and_counts_and_says_that_later
     assert all(arrays)
     assert (client.registers(switch.name)[0].cells, client.counters(switch.name).arrays) == arrays
     assert (switch.status().register_losses, client.counters(switch.name).losses) == (1, 1)
+
+
+def test_undos_go_back_and_forth_between_a_restores_rows_and_those_before_it(new_switch, tmp_path):
+    switch, keys = new_switch(**PLAIN.keys()), (1, 2, 3, 6)
+    write(switch, insert=[route(key, 1) for key in (1, 2, 3)])
+    backup = Backup(switch, tmp_path)
+    write(switch, modify=[route(1, 9)], delete=[route(2)], insert=[route(6, 9)])
+    backup.restore()
+    for version, values in (1, [9, 0, 1, 9]), (2, [1, 1, 1, 0]), (3, [9, 0, 1, 9]):
+        undo(switch, version)
+        assert routes_met(switch, *keys) == values
+
+
+def test_an_undo_brings_no_row_back_that_a_file_has_taken_over_from_a_restore_and_dropped(
+    new_switch, tmp_path
+):
+    """The row was deleted before the restore, and so it is after an undo to that version."""
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[route(1, 1), route(2, 2)])
+    backup = Backup(switch, tmp_path)
+    write(switch, delete=[route(1)])
+    backup.restore()
+    switch.deploy(**PLAIN.keys(route(1, 1), route(2, 2)))
+    switch.deploy(**PLAIN.keys())
+    undo(switch, 2)
+    assert routes_met(switch, 1, 2) == [1, 2]
+    undo(switch, 1)
+    assert routes_met(switch, 1, 2) == [0, 2]
+
+
+def test_a_restore_that_a_pause_holds_is_undone_without_a_trace(new_switch, tmp_path):
+    switch = new_switch(**PLAIN.keys())
+    client = switch.rig.client
+    write(switch, insert=[route(1, 1), route(2, 1)])
+    backup = Backup(switch, tmp_path)
+    write(switch, modify=[route(1, 9)], delete=[route(2)], insert=[route(3, 9)])
+    client.pause(switch.name)
+    backup.restore()
+    write(switch, insert=[route(4, 7)])
+    version = client.restore(switch.name, 1).version
+    client.resume(switch.name)
+    client.wait_until_live(switch.name, version)
+    assert routes_met(switch, 1, 2, 3, 4) == [9, 0, 9, 7]
+    undo(switch, 2)
+    assert routes_met(switch, 1, 2, 3) == [1, 1, 0]
