@@ -2,7 +2,7 @@
 
 import signal
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 from functools import partial
 
 import pytest
@@ -13,7 +13,7 @@ from tests.support.cluster import RACKS
 from tests.support.stock import LABS
 from tests.support.waiting import eventually
 
-PAUSE_S = 10
+PAUSE_S, SHORT_CUT_S = 10, 0.2
 
 
 def restart_the_switch(rig, name, meanwhile):
@@ -94,6 +94,18 @@ def test_the_loss_of_registers_and_counts_is_reported_and_the_tenant_comes_back(
     assert outlast(rig, fault, "owner")[1]
     assert rig.client.counters(NAME).losses
     eventually(lambda: rig.client.deployment(NAME).state == "live")
+
+
+@pytest.mark.parametrize("new_lab", LABS[:1], indirect=True)
+def test_what_a_cut_loses_is_counted_although_it_is_too_short_to_end_a_session(rig):
+    tenant = Numbering(rig)
+    paths = [route.path for route in rig.client.routes(NAME).routes if route.share]
+    with tenant.sending(), ExitStack() as cuts:
+        for switch in {switch for path in paths for switch in path[1:]}:
+            cuts.enter_context(rig.lab.cables_cut(switch))
+        time.sleep(SHORT_CUT_S)
+    tenant.await_that_all_is_accounted_for()
+    assert rig.client.deployment(NAME).drops == {"switch_failure": tenant.sent - len(tenant.arrivals)}
 
 
 @pytest.mark.parametrize("new_lab", LABS[1:], indirect=True)

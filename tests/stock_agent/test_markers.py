@@ -26,7 +26,7 @@ def switch():
 
 @asynccontextmanager
 async def session_of(switch, fence_s=FENCE_S):
-    loop, bell, (ours, neighbour) = StockLoop(48, switch), os.eventfd(0), socket.socketpair()
+    loop, bell, (ours, neighbour) = StockLoop(48, switch, print), os.eventfd(0), socket.socketpair()
     loop.ports = {LINK: 1}
     ours.setblocking(False)
     datapath = StockDatapath(switch, loop, bell, fence_s)

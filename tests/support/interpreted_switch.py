@@ -67,6 +67,7 @@ class InterpretedSwitch(p4r_grpc.P4RuntimeServicer):
     def __init__(self, address, transmit):
         self._transmit, self._lock, self._interpreter = transmit, threading.Lock(), None
         self._inbox, self._to_controller = queue.SimpleQueue(), queue.SimpleQueue()
+        self._election_ids = {}  # By the outbox of each open stream.
         self._server = grpc.server(ThreadPoolExecutor(8), options=[("grpc.max_receive_message_length", -1)])
         p4r_grpc.add_P4RuntimeServicer_to_server(self, self._server)
         self._server.add_insecure_port(address)
@@ -89,19 +90,36 @@ class InterpretedSwitch(p4r_grpc.P4RuntimeServicer):
                 self._transmit(outcome.port, outcome.frame)
 
     def StreamChannel(self, requests, context):  # noqa: N802
-        arbitration = next(requests).arbitration
-        self._to_controller = outbox = queue.SimpleQueue()
+        outbox = queue.SimpleQueue()
         context.add_callback(lambda: outbox.put(None))
-        threading.Thread(target=self._take_packet_outs, args=(requests,), daemon=True).start()
-        yield p4r.StreamMessageResponse(arbitration=arbitration)
-        yield from iter(outbox.get, None)
+        threading.Thread(target=self._take_requests, args=(requests, outbox), daemon=True).start()
+        for message in iter(outbox.get, None):
+            if isinstance(message, str):
+                context.abort(grpc.StatusCode.INVALID_ARGUMENT, message)
+            yield message
 
-    def _take_packet_outs(self, requests):
-        try:
+    def _take_requests(self, requests, outbox):
+        with suppress(grpc.RpcError):
             for request in requests:
-                self.receive(CPU_PORT, request.packet.payload)
-        except grpc.RpcError:
-            return
+                if request.HasField("arbitration"):
+                    self._arbitrate(request.arbitration.election_id.low, outbox)
+                elif outbox is self._to_controller:
+                    self.receive(CPU_PORT, request.packet.payload)
+        with self._lock:
+            self._election_ids.pop(outbox, None)
+
+    def _arbitrate(self, election_id, outbox):
+        """The stream with the highest election id is the primary, and no two may have the same."""
+        with self._lock:
+            if election_id in self._election_ids.values():
+                outbox.put("Election id already exists")
+                return
+            self._election_ids[outbox] = election_id
+            highest = max(self._election_ids.values())
+            if election_id == highest:
+                self._to_controller = outbox
+        status = {"code": 0 if election_id == highest else grpc.StatusCode.ALREADY_EXISTS.value[0]}
+        outbox.put(p4r.StreamMessageResponse(arbitration={"election_id": {"low": highest}, "status": status}))
 
     def SetForwardingPipelineConfig(self, request, context):  # noqa: N802
         interpreter, info = ResubmittingInterpreter(request.config.p4_device_config), request.config.p4info
@@ -147,6 +165,9 @@ def _match(field, given):
             else p4.Range(0, ones)
         )
         assert match.low <= match.high <= ones
+        # BMv2's server takes the key's width from the length of `low`, to tell what matches everything.
+        width_bytes = len(given.range.low) if given else 0
+        assert not given or (given.range.low, given.range.high) != (bytes(width_bytes), b"\xff" * width_bytes)
         return match
     value, mask = map(int.from_bytes, (given.ternary.value, given.ternary.mask)) if given else (0, 0)
     assert not value & ~mask and mask <= ones
@@ -202,6 +223,13 @@ class InterpretedLab:
             )
         for name in names:
             assert self.switches[name].stdout.readline(), f"{name} did not start"
+
+    @contextmanager
+    def cables_cut(self, name):
+        """Lose whatever is sent to a switch meanwhile."""
+        hidden = Path(self._paths[name]).rename(f"{self._paths[name]}.cut")
+        yield
+        hidden.rename(self._paths[name])
 
     def stop(self, *names):
         """The servers shut down in order, unlike the other lab's, which are killed."""

@@ -41,16 +41,24 @@ def short_folder():
 
 
 @contextmanager
-def one_switch(lab):
+def lone_switch(lab):
+    """Yield where a switch listens that has no cables, and no agent yet."""
     keys = {"name": "one", "metadata_budget_bytes": 48, "mtu_bytes": 1514, "links": [], "endpoints": []}
     keys |= {"models": {"m": {"stages": 1}}, "switches": [{"name": "only", "model": "m"}]}
     with short_folder() as folder:
         fabric = with_stock_switches(load_fabric(keys), folder)
-        with (
-            lab(fabric, folder),
-            closing(DrivenSwitch(fabric.switches["only"].stock, lambda: None, pytest.fail)) as switch,
-        ):
-            yield switch
+        with lab(fabric, folder):
+            yield fabric.switches["only"].stock
+
+
+def driving(where):
+    return closing(DrivenSwitch(where, lambda: None, pytest.fail))
+
+
+@contextmanager
+def one_switch(lab):
+    with lone_switch(lab) as where, driving(where) as switch:
+        yield switch
 
 
 def write(switch, updates):

@@ -15,6 +15,7 @@ segments   a segment's registers, counters and digests, copied between the switc
 replicas   a bank and its writes, on the switch
 loop       which entries the switch has taken over, and the packets that it gives back: start here
 datapath   sessions, and the markers that keep their messages behind the packets
+tallies    what each end of a cable has counted, and so what the cable has lost
 device     the process
 ```
 """

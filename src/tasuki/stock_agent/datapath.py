@@ -9,6 +9,8 @@ only the messages use the session, and packets use the cable. Two rules put them
 - A packet that no rule expects waits for the messages before it, which have all been handled once the
   session waits for a later marker.
 
+About once a second, a probe also carries its link's tally (see `tallies.py`), ahead of its number.
+
 A marker can be lost, so its sender repeats an unanswered probe, once its own switch has sent the last marker.
 If probes keep coming and their markers do not, the cable is cut, and the receiver ends the session. The
 sender cannot tell: it sees only silence, and is patient for as long as the other agent's process is working.
@@ -36,7 +38,7 @@ from tasuki.stock import HEADER_BYTES, FrameKind, LinkHeader, SwitchOrder
 from tasuki.stock_agent.loop import StockLoop
 from tasuki.stock_agent.switch import DrivenSwitch
 
-_COUNT_EVERY_S = 0.25
+_COUNT_EVERY_S, _AUDIT_EVERY_S = 0.25, 1.0
 _LONGEST_PROBE_GAP_S = 0.4
 _MOST_MISSED_MARKERS = 5
 _FADING = 0.95
@@ -106,7 +108,7 @@ class StockDatapath(SwitchDatapath):
         self._watched: set[int] = set()
         self._upcalls: list[tuple[int, int, bytes]] = []
         self._marker = secrets.randbelow(_MARKERS)
-        self._counted_s = 0.0
+        self._counted_s = self._audited_s = 0.0
         self._next_tick = self._events.call_later(TICK_S, self._tick)
         # uvloop would stop watching a socket that is reset, and tell nobody.
         self._sockets = select.epoll()
@@ -173,6 +175,7 @@ class StockDatapath(SwitchDatapath):
             self._loop.set_usable(link, False)
             self._loop.settle()
         self._discard_arrivals(link)
+        self._loop.tallies.pop(link, None)
         if socket >= 0:
             self._sessions[link] = _SocketSession(socket)
             self._sockets.register(socket, select.EPOLLIN)
@@ -236,7 +239,8 @@ class StockDatapath(SwitchDatapath):
         for item in items:
             if isinstance(item, PacketBatch):
                 for _, frame in split_records(item.records):
-                    self._switch.inject(LinkHeader.of(frame), frame[HEADER_BYTES:])
+                    self._switch.inject(header := LinkHeader.of(frame), frame[HEADER_BYTES:])
+                    self._loop.tallies[link].count_sent(header.generation, 1)
                 is_marked = False
                 continue
             if isinstance(item, _BEHIND_A_MARKER) and not is_marked:
@@ -249,7 +253,7 @@ class StockDatapath(SwitchDatapath):
             self._probe(link, session)
             self._send(session)
 
-    def _probe(self, link: int, session: _SocketSession) -> None:
+    def _probe(self, link: int, session: _SocketSession, tally: bytes = b"") -> None:
         session.probed_s = session.probed_s or time.monotonic()
         if (port := self._loop.ports.get(link)) is None:
             session.unsent += frames.PROBE_FRAME
@@ -259,9 +263,8 @@ class StockDatapath(SwitchDatapath):
         self._switch.order(
             LinkHeader(revision=self._marker, kind=FrameKind.MARKER, order=SwitchOrder.SEND, port=port)
         )
-        session.unsent += frames.HEADER.pack(frames.PROBE, _NUMBER_BYTES) + self._marker.to_bytes(
-            _NUMBER_BYTES
-        )
+        body = tally + self._marker.to_bytes(_NUMBER_BYTES)
+        session.unsent += frames.HEADER.pack(frames.PROBE, len(body)) + body
 
     # Sockets
 
@@ -299,16 +302,19 @@ class StockDatapath(SwitchDatapath):
             kind, body = frames.split_frame(session.unread)
             if body is None or (has_message and kind not in _UPCALLS):
                 break
-            if kind == frames.PROBE and is_cabled and not self._await(link, session, int.from_bytes(body)):
+            number = body[-_NUMBER_BYTES:]
+            if kind == frames.PROBE and is_cabled and not self._await(link, session, int.from_bytes(number)):
                 break
             del session.unread[: frames.HEADER.size + len(body)]
             if kind == frames.ALIVE or not is_cabled:
                 self._hear(
-                    link, session, is_answer=not is_cabled or int.from_bytes(body) == session.last_probe
+                    link, session, is_answer=not is_cabled or int.from_bytes(number) == session.last_probe
                 )
             if kind == frames.PROBE:
-                session.unsent += frames.HEADER.pack(frames.ALIVE, len(body)) + body
+                session.unsent += frames.HEADER.pack(frames.ALIVE, len(number)) + number
                 self._send(session)
+                if tally := body[:-_NUMBER_BYTES]:
+                    self._loop.audit_link(link, tally)
             elif kind == frames.PACKETS:
                 self._loop.process(link, body)
             elif kind != frames.ALIVE:
@@ -404,9 +410,22 @@ class StockDatapath(SwitchDatapath):
         if now_s > self._counted_s + _COUNT_EVERY_S:
             self._counted_s = now_s
             self._loop.fetch_counts()
+            if now_s > self._audited_s + _AUDIT_EVERY_S:
+                self._audited_s = now_s
+                self._audit()
             for link in self._watched | self._loop.busy_links:
-                if link in self._sessions and self._sessions[link].probe_again_s == math.inf:
+                if self._is_answered(link):
                     self.probe(link)
             self._loop.busy_links.clear()
         for segment in self._loop.running_segments:
             segment.fetch_digests()
+
+    def _audit(self) -> None:
+        self._loop.audit_queues()
+        for link, tally in self._loop.tallies.items():
+            if tally.has_news and self._is_answered(link):
+                self._probe(link, self._sessions[link], self._loop.tally_for(link))
+                self._send(self._sessions[link])
+
+    def _is_answered(self, link: int) -> bool:
+        return link in self._sessions and self._sessions[link].probe_again_s == math.inf

@@ -57,13 +57,22 @@ class AgentNode(Node):
     def __init__(
         self, switch: DrivenSwitch, bell: int, name: str, fabric: Fabric, *more: Any, **options: Any
     ) -> None:
-        self.packet_loop = loop = StockLoop(fabric.metadata_budget_bytes, switch)
+        self.packet_loop = loop = StockLoop(fabric.metadata_budget_bytes, switch, self._count_lost)
         datapath = StockDatapath(switch, loop, bell, options["fence_s"])
         parts = cast(Datapath, datapath), loop, datapath.outboxes, None
         del options["disk"]
         super().__init__(name, fabric, *more, **options, new_datapath=lambda *_: parts)
         ports = cast(StockSwitch, fabric.switches[name].stock).ports
         loop.ports = {self._machine.link_numbers[neighbour]: port for neighbour, port in ports}
+
+    def _count_lost(self, tag: int, reason: str, packets: int) -> None:
+        self._machine.count_lost(tag, reason, packets)
+
+    def open_segments(self) -> set[str]:
+        """Callers take any other segment's counts and digests for final, so those are fetched first."""
+        with self.exclusive():
+            self.packet_loop.follow_rules()
+            return super().open_segments()
 
     def install(self, routes: NodeRoutes) -> None:
         self.packet_loop.expect(self.name, routes)

@@ -8,13 +8,15 @@ Three rules make the two behave as one loop.
   takes the counts. It begins only at the end of a turn, and only if the agent has no earlier packet.
 - When an entry closes, the switch is flushed, and its counts and its segment's state are fetched.
 
+A cable and a switch's queues lose packets without counting them. An *audit* finds those by subtraction.
+
 Packets have no marks on a link, and do not wait at gates. So a register has no standby, and after a failure
 it may meet a flow out of order.
 """
 
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple, cast
 
@@ -44,6 +46,7 @@ from tasuki.stock.rows import Numbers
 from tasuki.stock_agent.replicas import StockReplica, StockRunner
 from tasuki.stock_agent.segments import Image, StockSegment
 from tasuki.stock_agent.switch import DrivenSwitch, TableRow
+from tasuki.stock_agent.tallies import LinkTally
 
 _DROPS = range(PacketEvent.PROGRAM, PacketEvent.REPLICATED)
 
@@ -63,6 +66,9 @@ class _SwitchEntry:
     ways: dict[int, _Way] = field(default_factory=dict)
     cells: dict[int, int] = field(default_factory=dict)
     """By event, its cell of `COUNTS`."""
+    came_in: int = 0
+    went_out: int = 0
+    """The packets that the switch has sent on, given to the agent or dropped."""
 
     @property
     def runner(self) -> StockRunner | None:
@@ -74,16 +80,21 @@ class StockLoop(PacketLoop):
 
     `arrivals` has, by link, the markers and the packets that the switch has not admitted. `has_moved` is set
     whenever there are new counts or outputs. `busy_links` gets each link that the switch has sent packets on.
+    `count_lost` is given a tag, a reason and a number of packets, while the machine takes the counts.
     """
 
-    def __init__(self, budget_bytes: int, switch: DrivenSwitch) -> None:
+    def __init__(
+        self, budget_bytes: int, switch: DrivenSwitch, count_lost: Callable[[int, str, int], None]
+    ) -> None:
         super().__init__(budget_bytes, time.monotonic)
         self.ports: dict[int, int] = {}
         self.arrivals: defaultdict[int, deque[tuple[LinkHeader, bytes]]] = defaultdict(deque)
         self.has_moved = False
         self.busy_links: set[int] = set()
         self.backlogged_links: Container[int] = ()
-        self._switch = switch
+        self.tallies: defaultdict[int, LinkTally] = defaultdict(LinkTally)  # By link, for its session.
+        self._switch, self._count_lost = switch, count_lost
+        self._lost: Counter[tuple[int, str]] = Counter()  # By tag and reason.
         self._routes: dict[int, NodeRoutes] = {}  # By tag.
         self._deployments: dict[int, str] = {}
         self._usable: set[int] = set()
@@ -116,11 +127,11 @@ class StockLoop(PacketLoop):
         for tag in [tag for tag, routes in self._routes.items() if generation in (None, routes.generation)]:
             del self._routes[tag]
             self._changed.add(tag)
-        self._follow_rules()
+        self.follow_rules()
 
     def lend(self, cells: engine.Cells) -> None:
         """Bring a register's cells up to date, and keep packets off it for the rest of the turn."""
-        self._follow_rules()
+        self.follow_rules()
         for tag, entry in self._entries.items():
             for name, own in entry.runner.registers.items() if entry.runner else ():
                 if own is cells and entry.runner:
@@ -139,7 +150,7 @@ class StockLoop(PacketLoop):
             tag for tag, entry in self._entries.items() if entry.runner and entry.runner.replica is replica
         ]
         self._changed.update(tags)
-        self._follow_rules()
+        self.follow_rules()
         if tags:
             self._flush()
 
@@ -160,14 +171,17 @@ class StockLoop(PacketLoop):
         self._changed.add(tag)
 
     def process(self, link: int, records: Records, /) -> None:
-        self._follow_rules()
+        self.follow_rules()
         super().process(link, records)
         self.has_moved = True
         if link == RELEASED:  # Their entry may close at once.
             self.settle()
 
     def take_counts(self) -> list[tuple[int, int, int]]:
-        self._follow_rules()
+        self.follow_rules()
+        while self._lost:
+            (tag, reason), lost = self._lost.popitem()
+            self._count_lost(tag, reason, lost)
         counts = super().take_counts()
         for tag, event, count in counts:
             if event in _DROPS:
@@ -199,7 +213,7 @@ class StockLoop(PacketLoop):
             self._silent.discard(link)
             self._change_all()
             self._are_counts_due |= not is_usable and bool(self._entries)
-            self._follow_rules()
+            self.follow_rules()
 
     def set_silent(self, link: int, is_silent: bool) -> None:
         """Packets for a silent link come to the agent, where they can still take a backup."""
@@ -212,7 +226,7 @@ class StockLoop(PacketLoop):
 
     @property
     def has_dropped(self) -> bool:
-        return any(event in _DROPS for _, event in self._counts)
+        return bool(self._lost) or any(event in _DROPS for _, event in self._counts)
 
     def collect(self) -> None:
         """Take the frames that the switch has given the agent."""
@@ -223,6 +237,8 @@ class StockLoop(PacketLoop):
                 self._leave_the_switch(header, body)
             elif header.port in links:
                 self.arrivals[links[header.port]].append((header, body))
+                if header.kind == FrameKind.DATA:
+                    self.tallies[links[header.port]].received[header.generation] += 1
             if header.order == SwitchOrder.UNRUN and header.kind == FrameKind.DATA:
                 self._serials[header.tag] = header.note
                 self._parked[header.tag] += header.port in links
@@ -244,7 +260,7 @@ class StockLoop(PacketLoop):
             return
         self._parked[header.tag] -= 1
         if not is_discarded:
-            self._follow_rules()
+            self.follow_rules()
             tag = header.tag if self.expects(link, header) else packets.NO_TAG
             self._arrive(link, tag, _LoopPacket(body, 0, header.revision))
             self.has_moved = True
@@ -252,14 +268,22 @@ class StockLoop(PacketLoop):
     def fetch_counts(self) -> None:
         for cell, before, after in self._image.changes(COUNTS, self._cells.end) if self._counted else ():
             tag, event = self._counted[cell]
-            self._counts[tag, event] += after - before
+            entry, count = self._entries[tag], after - before
+            self._counts[tag, event] += count
             if event >= PacketEvent.DEPARTED:
+                entry.went_out += count
+                self.tallies[event - PacketEvent.DEPARTED].count_sent(entry.word.generation, count)
                 self.busy_links.add(event - PacketEvent.DEPARTED)
+            elif event >= PacketEvent.ARRIVED:
+                entry.came_in += count
+                self.tallies[event - PacketEvent.ARRIVED].received[entry.word.generation] += count
+            else:
+                entry.went_out += count
             self.has_moved = True
 
     def end_turn(self) -> None:
         """Let the switch take over the entries that the agent has no packet of."""
-        self._follow_rules()
+        self.follow_rules()
         self._take_back_cells()
         for tag in list(self._to_open):
             entry, rule = self._entries.get(tag), self._rules.get(tag)
@@ -275,6 +299,47 @@ class StockLoop(PacketLoop):
                 self._set(tag, entry, rule.sources & self._usable, SwitchOrder.OPEN)
                 self._to_open.remove(tag)
 
+    # Audits
+
+    def tally_for(self, link: int) -> bytes:
+        """Return what has been sent on a link. A marker that is sent next follows all those packets."""
+        return self.tallies[link].encode(self._generations())
+
+    def audit_link(self, link: int, tally: bytes) -> None:
+        """Count as lost what the neighbour's tally has and no packet was seen for. Its marker has come."""
+        own, installed = self.tallies[link], self._generations()
+        if own.missing(tally, installed):
+            self.fetch_counts()
+        missing = own.missing(tally, installed)
+        # With no entry left for them, the generation's last balance shows them.
+        for tag, rule in self._rules.items() if missing else ():
+            if rule and link in rule.sources and (lost := missing.pop(self._generation(tag), 0)):
+                own.received[self._generation(tag)] += lost
+                self._counts[tag, PacketEvent.ARRIVED + link] += lost
+                self._lose(tag, "switch_failure", lost)
+
+    def audit_queues(self) -> None:
+        """Count as lost what had come into the switch by the last fetch, and is not out after a flush."""
+        if came_in := {
+            tag: each.came_in for tag, each in self._entries.items() if each.came_in > each.went_out
+        }:
+            self._flush()
+            self.fetch_counts()
+            for tag, count in came_in.items():
+                self._write_off(tag, count)
+
+    def _write_off(self, tag: int, came_in: int) -> None:
+        if (lost := came_in - self._entries[tag].went_out) > 0:
+            self._entries[tag].went_out += lost
+            self._lose(tag, "link_overload", lost)
+
+    def _lose(self, tag: int, reason: str, lost: int) -> None:
+        self._lost[tag, reason] += lost
+        self.has_moved = True
+
+    def _generations(self) -> set[int]:
+        return set(map(self._generation, self._routes))
+
     # Packets
 
     def _is_in_order(self, rule: Rule, packet: _LoopPacket) -> bool:
@@ -287,11 +352,14 @@ class StockLoop(PacketLoop):
 
     def _run(self, tag: int, rule: Rule, runner: packets.SegmentRunner, packet: _LoopPacket) -> None:
         self._take_back_cells()
+        if entry := self._entries.get(tag):
+            entry.came_in += 1
         self._switch.inject(LinkHeader(self._generation(tag), tag, packet.revision % REVISIONS), packet.frame)
 
     def _leave_the_switch(self, header: LinkHeader, frame: bytes) -> None:
         if (entry := self._entries.get(header.tag)) is None or entry.word.generation != header.generation:
             return
+        entry.went_out += 1
         tag, port, rule = header.tag, header.note, entry.rule
         if (newer := self._rules.get(tag)) and newer.runner is rule.runner:
             rule = newer
@@ -306,7 +374,7 @@ class StockLoop(PacketLoop):
 
     # Entries
 
-    def _follow_rules(self) -> None:
+    def follow_rules(self) -> None:
         """Make the switch do no more than the rules say. Anything more waits for the end of the turn."""
         changed, self._changed = self._changed, set()
         rules = {tag: self._rules.get(tag) if tag in self._routes else None for tag in changed}
@@ -370,6 +438,8 @@ class StockLoop(PacketLoop):
             self._switch.order(LinkHeader(tag=tag, order=SwitchOrder.SET), EntryWord().pack())
         self._flush()
         self.fetch_counts()
+        for tag in tags:
+            self._write_off(tag, self._entries[tag].came_in)
         closed, deletes = {tag: self._entries.pop(tag) for tag in tags}, list[TableRow]()
         for tag, entry in closed.items():
             deletes += (self._departure(tag, entry, group, way) for group, way in entry.ways.items())

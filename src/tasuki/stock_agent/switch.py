@@ -1,6 +1,7 @@
 """One stock switch, driven by standard P4Runtime: a pipeline, rows, and frames on its CPU port."""
 
 import itertools
+import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -23,6 +24,8 @@ from tasuki.wire.p4runtime import service
 # BMv2 drops what comes to a queue of 64 packets. So bursts stay well below that, here and on later switches.
 _WINDOW, _MOST_PPS = 16, 3000
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.1, 2.0
+_FIRST_BID_BITS = 48
+"""A switch refuses an election id that is in use, as an earlier agent's may still be. So each draws one."""
 _CHANNEL = (
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
@@ -47,7 +50,7 @@ class DrivenSwitch:
     ) -> None:
         self.frames: deque[tuple[LinkHeader, bytes]] = deque()
         self._ring, self._give_up = ring, give_up
-        self._who: dict[str, Any] = {"device_id": where.device_id, "election_id": p4r.Uint128(low=1)}
+        self._who: dict[str, Any] = {"device_id": where.device_id}
         self._serials = itertools.count(1)
         self._serial, self._answers = 0, dict[int, int]()
         self._is_primary = False
@@ -58,8 +61,7 @@ class DrivenSwitch:
         grpc.channel_ready_future(self._channel).result()
         self._stream = SwitchStream(where.address, service.STREAM.path, self._hear)
         self.fileno, self.pid = self._stream.fileno, self._stream.server_pid
-        bid = p4r.StreamMessageRequest(arbitration=p4r.MasterArbitrationUpdate(**self._who))
-        self._stream.put(bid.SerializeToString())
+        self._bid(1 + secrets.randbits(_FIRST_BID_BITS))
         while not self._is_primary:
             self.exchange(None)
         self.load(stock.link({}))
@@ -84,6 +86,12 @@ class DrivenSwitch:
         except OSError as error:
             self._give_up(str(error))
 
+    def _bid(self, election_id: int) -> None:
+        high, low = divmod(election_id, 1 << 64)
+        self._who["election_id"] = p4r.Uint128(high=high, low=low)
+        bid = p4r.StreamMessageRequest(arbitration=p4r.MasterArbitrationUpdate(**self._who))
+        self._stream.put(bid.SerializeToString())
+
     def _hear(self, encoded: bytes) -> None:
         message = p4r.StreamMessageResponse.FromString(encoded)
         if message.HasField("packet"):
@@ -96,6 +104,9 @@ class DrivenSwitch:
                 self._answers[header.revision] = int.from_bytes(body)
         elif message.HasField("arbitration") and not message.arbitration.status.code:
             self._is_primary = True
+        elif message.HasField("arbitration") and not self._is_primary:
+            highest = message.arbitration.election_id
+            self._bid((highest.high << 64 | highest.low) + 1)
         else:
             self._give_up(f"the switch said: {message}")
 
@@ -195,11 +206,16 @@ class DrivenSwitch:
 
 
 def _add_match(entry: p4r.TableEntry, key: p4i.MatchField, match: p4.Match) -> None:
-    """P4Runtime wants a key left out if it matches everything."""
+    """P4Runtime wants a key left out if it matches everything.
+
+    A range's bounds have the key's full width. BMv2's server takes the width from them, and so would reject
+    the shortest forms of 0 and 255 as a range that matches everything.
+    """
     if isinstance(match, p4.Range):
         if match.low or match.high < (1 << key.bitwidth) - 1:
             bounds = entry.match.add(field_id=key.id).range
-            bounds.low, bounds.high = _octets(match.low), _octets(match.high)
+            width_bytes = -(-key.bitwidth // 8)
+            bounds.low, bounds.high = match.low.to_bytes(width_bytes), match.high.to_bytes(width_bytes)
     elif key.match_type == key.EXACT:
         entry.match.add(field_id=key.id).exact.value = _octets(match.value)
     elif match.mask:

@@ -92,6 +92,10 @@ class Inspection:
         """For drops before a packet has entered a generation, or after it has left."""
         self._traffic.books.count_outside(deployment, reason, packets)
 
+    def count_lost(self, tag: int, reason: str, packets: int) -> None:
+        """For packets that had come to an entry, and were lost where the loop could not count them."""
+        self._traffic.books.count_out(tag, reason, packets)
+
     def routes_by_vni(self) -> dict[int, NodeRoutes]:
         """Returns the newest installed routes that have each of this endpoint's ports."""
         return {
