@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.emulator.device.digests import DigestCollector
+from tasuki.emulator.device.digests import DigestCollector, rest_after
 from tasuki.emulator.device.tables import DeviceTables, HeldSegment
 from tasuki.emulator.engine import Segment
 from tasuki.forwarding import Binding, NodeRoutes
@@ -69,3 +69,10 @@ async def test_a_full_ring_is_emptied_at_once_when_its_segment_ends(learner, end
     else:
         learner.collector.follow({}, learner.tables)
     assert learner.queued_and_lost() == (LARGEST_BURST, 0)
+
+
+@pytest.mark.parametrize("digest_s", [1e-6, 4e-6, 8e-6])
+def test_the_collector_keeps_up_with_the_digests_that_a_controller_may_get_even_on_a_slow_core(digest_s):
+    spent_s = 4096 * digest_s
+    assert 4096 / (spent_s + rest_after(4096, spent_s)) > 50_000
+    assert rest_after(4096, 20 * spent_s) >= 20 * spent_s

@@ -18,7 +18,9 @@ from tasuki.forwarding.node import DIGEST_OVER_RATE
 
 _POLL_S = 0.01
 _SHARE_OF_A_CORE = 0.1
-"""The most of a core that a flood of digests may use. Beyond that, the rings fill, and then overflow."""
+"""What a flood of digests may use, unless it takes more to collect `_PROMISED_PER_S` from one segment."""
+_PROMISED_PER_S = 60_000
+"""A little more than a controller may be sent. Beyond that, the rings fill, and then overflow."""
 _MOST_IN_A_POLL = 4096
 """From each ring. A poll holds up the event loop, and the rest after it grows with its work."""
 
@@ -63,18 +65,28 @@ class DigestCollector:
 
     def _poll(self) -> None:
         started_s = time.thread_time()
-        self._collect(self._sources, most=_MOST_IN_A_POLL)
-        rest_s = max(_POLL_S, (time.thread_time() - started_s) / _SHARE_OF_A_CORE)
+        digests = self._collect(self._sources, most=_MOST_IN_A_POLL)
+        rest_s = rest_after(digests, time.thread_time() - started_s)
         self._next_poll = asyncio.get_running_loop().call_later(rest_s, self._poll)
 
-    def _collect(self, segments: Iterable[str], *, most: int = MOST_RECORDS) -> None:
+    def _collect(self, segments: Iterable[str], *, most: int = MOST_RECORDS) -> int:
+        """Return the most digests that it has taken from one segment."""
+        busiest = 0
         for segment in segments:
             deployment, origin, rings = self._sources[segment]
             if not any(ring.has_news for ring in rings.values()):
                 continue
             with self._node.reading_digests():
                 emptied = {table: ring.empty(most=most) for table, ring in rings.items()}
+            busiest = max(busiest, sum(len(records) for records, _ in emptied.values()))
             for table, (records, overwritten) in emptied.items():
                 widths = rings[table].widths
                 messages = (Message(table, origin, each, segment, widths) for each in dict.fromkeys(records))
                 self._node.cpu_ports.put(deployment, messages, lost={DIGEST_OVER_RATE: overwritten})
+        return busiest
+
+
+def rest_after(digests: int, spent_s: float) -> float:
+    """Say how long to wait after a poll. However many segments flood, other work gets half of the time."""
+    to_keep_up_s = digests / _PROMISED_PER_S - spent_s
+    return max(_POLL_S, spent_s, min(spent_s / _SHARE_OF_A_CORE, to_keep_up_s))
