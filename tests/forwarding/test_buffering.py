@@ -6,6 +6,7 @@ from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
 from tasuki.forwarding.machine.vertex import Duty
 from tasuki.forwarding.packets import ORIGIN_BYTES, record
+from tasuki.forwarding.room import Room
 
 FIRST, SECOND = (PacketBatch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
 
@@ -16,7 +17,7 @@ class Entry:
     waited_s = 0.0
     is_passed = False
     duty = Duty.RUN
-    generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
+    generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a", tenant="t"))
 
     def __init__(self, index):
         self.index, self.buffered = index, set()
@@ -35,7 +36,7 @@ def test_moved_packets_stay_ahead_of_later_ones_and_expire_on_time():
 
 
 class OthersEntry(Entry):
-    generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="b"))
+    generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="b", tenant="t"))
 
 
 def test_one_deployments_flood_leaves_room_for_another_deployments_packets():
@@ -53,3 +54,16 @@ def test_a_repeated_sweep_and_other_deployments_sweeps_drop_nothing():
     for deployment, number in [("a", 1), ("b", 2), ("b", 3)]:
         assert not list(buffer.sweep(deployment, number))
     assert buffer.take(place) == FIRST
+
+
+def test_no_number_of_one_tenants_deployments_takes_the_room_of_another_tenant():
+    room, most_bytes = Room(), 1600
+
+    def fill(deployment, tenant):
+        while room.fits(1, deployment, tenant, most_bytes):
+            room.note(1, deployment, tenant)
+        return room.taken_bytes[deployment]
+
+    floods = [fill(number, "loud") for number in range(16)]
+    assert floods[:2] == [most_bytes, most_bytes // 5]
+    assert fill("other", "quiet") >= most_bytes // 5

@@ -1,13 +1,15 @@
 """What a machine says of its nodes' processes, and to whom."""
 
 import asyncio
+import os
 import signal
 import subprocess
 import sys
 from contextlib import closing
 from dataclasses import replace
+from pathlib import Path
 
-from tasuki.wire.process_probe import ProcessState, ProcessStates
+from tasuki.wire.process_probe import ProcessState, ProcessStates, state_of_process
 from tests.emulator.node.rig import directory_of
 from tests.support.graphs import square
 from tests.support.keyrings import keyring
@@ -37,6 +39,20 @@ async def test_a_process_of_which_any_thread_wants_a_core_is_told_from_one_that_
             await until(lambda: process_states.of("a") is ProcessState.WORKING)
         finally:
             process.kill()
+
+
+async def test_a_process_that_waits_in_the_kernel_as_for_its_disk_is_not_working(tmp_path):
+    """The parent of a `posix_spawn` is in that state until the child has opened its files."""
+    os.mkfifo(pipe := tmp_path / "pipe")
+    opening = os.POSIX_SPAWN_OPEN, 0, str(pipe), os.O_RDONLY, 0
+    spawn = f"import os; os.posix_spawn('/bin/true', ['true'], {{}}, file_actions=[{opening}])"
+    with subprocess.Popen([sys.executable, "-c", spawn]) as process:  # noqa: ASYNC220
+        try:
+            stat = Path(f"/proc/{process.pid}/task/{process.pid}/stat")
+            await until(lambda: stat.read_text().rpartition(")")[2].split()[0] == "D")
+            await until(lambda: state_of_process(process.pid) is ProcessState.UNKNOWN)
+        finally:
+            os.close(os.open(pipe, os.O_WRONLY))
 
 
 async def test_the_answer_of_a_process_probe_expires_once_the_probe_is_gone():

@@ -6,19 +6,20 @@ short wait. A hold lasts only while its rule would send the lane's packets over 
 machine asks, the loop *gives the packets up*: they come out at `NO_ROUTE_OUTLET`.
 """
 
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.marks import Mark
 from tasuki.forwarding.packets import RECORD_HEADER, TAGS, IngressRule
-from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, has_room
+from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, Room
 
 
 class LaneKey(NamedTuple):
     vni: int
     tag: int
     group: int
+    tenant: str
 
 
 class HeldPacket(NamedTuple):
@@ -36,13 +37,13 @@ class LaneHolds:
 
     def __init__(self) -> None:
         self.packets: dict[LaneKey, deque[HeldPacket]] = {}
-        self._bytes: Counter[int] = Counter()  # By VNI.
+        self._room = Room[int]()  # By VNI.
 
     def put(self, lane: LaneKey, packet: HeldPacket) -> bool:
         """Says whether there was room."""
-        if not has_room(packet.size_bytes, lane.vni, self._bytes, MOST_BUFFERED_BYTES):
+        if not self._room.fits(packet.size_bytes, lane.vni, lane.tenant, MOST_BUFFERED_BYTES):
             return False
-        self._bytes[lane.vni] += packet.size_bytes
+        self._room.note(packet.size_bytes, lane.vni, lane.tenant)
         self.packets.setdefault(lane, deque()).append(packet)
         return True
 
@@ -50,11 +51,10 @@ class LaneHolds:
         packets = self.packets[lane]
         while packets and enough_bytes > 0:
             enough_bytes -= packets[0].size_bytes
-            self._bytes[lane.vni] -= packets[0].size_bytes
+            self._room.note(-packets[0].size_bytes, lane.vni, lane.tenant)
             yield packets.popleft()
         if not packets:
             del self.packets[lane]
-            self._bytes = +self._bytes
 
 
 def lease_end(rule: IngressRule | None, lane: LaneKey) -> float | None:

@@ -261,7 +261,8 @@ class PacketLoop:
         if len(frame) > rule.most_bytes - rule.growth_bytes:
             self._append(rule.tag, 0, GroupExit(MAY_GROW_OUTLET, rule.tag), _LoopPacket(frame, 0))
         group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-        mark, lane = rule.lanes.next_mark(group) if rule.lanes else NO_MARK, LaneKey(vni, rule.tag, group)
+        mark = rule.lanes.next_mark(group) if rule.lanes else NO_MARK
+        lane = LaneKey(vni, rule.tag, group, rule.tenant)
         if self._has_a_lease(lane) and lane not in self._holds.packets:
             self._leave(rule.tag, group, rule.exits.get(group), _LoopPacket(frame, excess, 0, mark))
         elif not self._holds.put(lane, HeldPacket(frame, excess, mark)):

@@ -185,6 +185,8 @@ class NodeRoutes:
     """The entries by which buffered packets go to wait on another switch. Their age goes with them."""
     is_withheld: bool = False
     """Whether the split is known to be wrong. Its ports then drop all that comes, as `no_path`."""
+    tenant: str = ""
+    """Whose deployment it is. A node's memory and a rack's sockets are shared out by tenant."""
 
     @property
     def only_forwards(self) -> bool:

@@ -272,6 +272,7 @@ class IngressRule:
     lanes: Lanes | None = None
     lease_ends: "memoryview[float] | None" = None
     renewals: "memoryview[float] | None" = None
+    tenant: str = ""
 
 
 class Loop(Protocol):

@@ -55,9 +55,9 @@ class ProcessState(enum.IntEnum):
     """It has no process, but its next one will bring its registers back from its disk."""
 
 
-# By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it is not reported
-# as working.
-_STATES = dict.fromkeys("RD", ProcessState.WORKING) | dict.fromkeys("TtZX", ProcessState.STOPPED)
+# By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, and one that waits for
+# its disk may do so for ever. Neither is reported as working.
+_STATES = {"R": ProcessState.WORKING} | dict.fromkeys("TtZX", ProcessState.STOPPED)
 
 
 class ProcessProbe:

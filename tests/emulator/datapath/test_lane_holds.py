@@ -33,9 +33,9 @@ class Rack(Bench):
         self.datapath.set_policer(VNI, *[NO_LIMIT] * 4)
         self.route()
 
-    def route(self, exit_=TO_OUT, *, vni=VNI, tag=ENTRANCE):
+    def route(self, exit_=TO_OUT, *, vni=VNI, tag=ENTRANCE, tenant="first"):
         self.loop.set_ingress(
-            vni, IngressRule(tag, (), {0: exit_}, LARGE_BYTES, 99, lease_ends=self.lease_ends)
+            vni, IngressRule(tag, (), {0: exit_}, LARGE_BYTES, 99, lease_ends=self.lease_ends, tenant=tenant)
         )
 
     def enter_large(self, numbers, vni=VNI):
@@ -103,4 +103,13 @@ def test_one_ports_flood_is_counted_as_it_is_dropped_and_leaves_room_for_another
     rack.enter_large(range(100), OTHER_VNI)
     counts = Counter({(tag, event): packets for tag, event, packets in rack.loop.take_counts()})
     assert 50 <= counts[ENTRANCE, PacketEvent.NO_PATH] == offered - rack.loop.held(VNI)[0] <= 51
+    assert rack.loop.held(OTHER_VNI) == {0: 100}
+
+
+def test_one_tenants_floods_on_many_ports_leave_room_for_another_tenant(rack):
+    for number in range(5):
+        rack.route(vni=100 + number, tag=20 + number)
+        rack.enter_large(range(MOST_BUFFERED_BYTES // LARGE_BYTES // 4**number + 50), 100 + number)
+    rack.route(vni=OTHER_VNI, tag=ENTRANCE + 1, tenant="second")
+    rack.enter_large(range(100), OTHER_VNI)
     assert rack.loop.held(OTHER_VNI) == {0: 100}

@@ -10,7 +10,7 @@ from random import Random
 import pytest
 
 from tasuki.emulator.datapath import Upcall, frames, native_datapath
-from tasuki.forwarding.packets import record
+from tasuki.forwarding.packets import EXCESS, record
 from tests.emulator.datapath import far_end
 from tests.emulator.datapath.far_end import IS_MAPPED, RING_BYTES, TAIL, offer, place_frame
 from tests.emulator.datapath.test_datapath import BACKUP, IN, NEXT_TAG, OUT, TAG, Bench, frame, packets
@@ -52,6 +52,16 @@ def test_packets_leave_in_the_ring_once_the_neighbour_has_taken_it(bench):
     assert bench.far_ends[OUT].batches_in_ring == 0
     bench.feed(packets(b"second"))
     assert (bench.sent(), bench.far_ends[OUT].batches_in_ring) == ([(NEXT_TAG, b"second")], 1)
+
+
+def test_excess_stays_out_of_a_ring_that_is_crowded_and_other_packets_do_not(bench):
+    for _ in range(100):
+        bench.feed(packets(*[bytes(30)] * 1000, tag=TAG | EXCESS))
+    bench.feed(packets(b"within its demand"))
+    *excess, last = all_sent(bench)
+    assert 30_000 < len(excess) < 40_000 and last == b"within its demand"
+    bench.feed(packets(b"later", tag=TAG | EXCESS))
+    assert all_sent(bench) == [b"later"]
 
 
 def test_a_neighbour_that_ignores_the_ring_gets_its_packets_by_the_socket():

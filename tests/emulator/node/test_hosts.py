@@ -163,11 +163,18 @@ def test_a_socket_passes_to_the_next_port_and_ports_beyond_the_limit_share_the_f
 
     intake.steer({5: "first", 6: "second"})
     assert [socket_of(vni) for vni in (5, 6, 7)] == [1, 2, 0]
-    intake.steer({6: "second", 7: "third"})
+    assert intake.steer({6: "second", 7: "third"}) == intake.sockets[1:2]
+    assert not intake.steer({6: "second", 7: "third"})
     assert [socket_of(vni) for vni in (5, 6, 7)] == [0, 2, 1]
     many = range(1, MOST_STEERED_PORTS + 2)
     intake.steer(dict.fromkeys(many, "large"))
     assert sorted(map(socket_of, many)) == list(range(MOST_STEERED_PORTS + 1))
+    deployments = dict.fromkeys(many, "large") | {500: "late", 501: "late"}
+    tenants = dict.fromkeys(many, "first tenant") | {500: "second tenant", 501: "second tenant"}
+    assert len(intake.steer(deployments, tenants)) == 2
+    assert not intake.steer(deployments, tenants)
+    assert len({socket_of(500), socket_of(501), *map(socket_of, many)}) == MOST_STEERED_PORTS + 1
+    assert socket_of(500) and socket_of(501)
     for sock in intake.sockets:
         sock.close()
 

@@ -51,7 +51,7 @@ class NodeRunner:
         self._read_at_ns = written_at_ns
 
     def run(self, name: str, boot: str) -> None:
-        configure_logging(name)
+        configure_logging(name, may_wait=False)
         self._runs[name](boot=boot, disk=self._state.disk(name))
 
 

@@ -83,7 +83,7 @@ class NativeLoop:
             if rule.lanes:
                 self._loop.set_lanes(_VNI_KEY | vni, rule.lanes.first, rule.lanes.numbers)
             if rule.lease_ends:
-                self._loop.set_lease_ends(_VNI_KEY | vni, rule.lease_ends)
+                self._loop.set_lease_ends(_VNI_KEY | vni, rule.lease_ends, hash(rule.tenant))
             if rule.renewals:
                 self._loop.set_renewals(_VNI_KEY | vni, rule.renewals)
                 self._loop.set_windows(_VNI_KEY | vni, self._windows_of(vni, len(rule.lease_ends or ())))

@@ -165,14 +165,14 @@ class Hosts:
             self._answers = {
                 name: self._answers[name] for name in self._answers.keys() & deployments.values()
             }
-            has_new_ports = not deployments.keys() <= self._deployments.keys()
             self._deployments = deployments
-            for sock in self._intake.steer(deployments):
-                self._datapath.empty_intake(sock.fileno())
+            tenants = {vni: routes.tenant for vni, routes in routes_by_vni.items()}
+            while left := self._intake.steer(deployments, tenants):
+                for sock in left:
+                    self._datapath.empty_intake(sock.fileno())
             self._await_notices()
             self._watch_intake()
-            if has_new_ports:
-                self._empty_common_socket()
+            self._empty_common_socket()
 
     def empty_sockets(self, vnis: Container[int]) -> bool:
         """Reads all that hosts have sent on some VNIs so far. False once it has left."""

@@ -14,7 +14,8 @@ import contextlib
 import socket
 import struct
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -47,7 +48,8 @@ from tasuki.wire.trains import (
     fullness,
 )
 
-# Any further ports share the first socket. This bounds the kernel's buffers, and the program's length.
+# This bounds the kernel's buffers, and the program's length. Any further ports share the first socket. They
+# are those of the tenants that have the most.
 MOST_STEERED_PORTS = 128
 TRAINS_FROM_PPS = 2000
 """A port takes trains from this rate on, until it has fallen to half."""
@@ -193,24 +195,26 @@ class Intake:
         owners = (queue.deployment for queue in self._queues if queue.socket.fileno() == descriptor)
         return next(owners, NO_DEPLOYMENT)
 
-    def steer(self, deployments: Mapping[int, str]) -> list[socket.socket]:
-        """`deployments` is by VNI. Read `overflows` first, since a socket may change hands.
+    def steer(self, deployments: Mapping[int, str], tenants: Mapping[int, str] = {}) -> list[socket.socket]:
+        """Both are by VNI. Read `overflows` first, since a socket may change hands.
 
-        Returns the sockets whose port has gone. Empty them in this order, before any other is read.
+        Returns the sockets that ports have just lost. Empty them in this order, before any other is read,
+        and then call this again to give them to other ports.
         """
         # A predecessor's ports come back one by one, and keep their sockets meanwhile.
         awaited = self._inherited.keys() - deployments if time.monotonic() < self._inherited_until_s else ()
         self._inherited = {vni: self._inherited[vni] for vni in awaited}
         self._deployments = deployments = {**self._inherited, **deployments}
-        left = [queue for queue in self._queues if queue.vni is not None and queue.vni not in deployments]
+        steered = dict.fromkeys(queue.vni for queue in self._queues if queue.vni is not None)
+        oldest_first = [vni for vni in steered | dict.fromkeys(deployments) if vni in deployments]
+        chosen = _in_turn(oldest_first, tenants)[: self._most_ports]
+        left = [queue for queue in self._queues if queue.vni is not None and queue.vni not in chosen]
         for queue in self._queues:
-            if queue.vni is not None and queue.vni in deployments:
+            if queue.vni is not None and queue.vni in chosen:
                 queue.deployment = deployments[queue.vni]
             else:
                 queue.vni, queue.deployment = None, NO_DEPLOYMENT
-        steered = {queue.vni for queue in self._queues if queue.vni is not None}
-        unsteered = [vni for vni in deployments if vni not in steered]
-        for vni in unsteered[: self._most_ports - len(steered)]:
+        for vni in () if left else (vni for vni in chosen if vni not in steered):
             self._assign_queue(vni, takes_trains=False)
         self._stop_trains()
         self._post_note()
@@ -354,3 +358,13 @@ class Intake:
             attach_program(sock, SO_ATTACH_REUSEPORT_CBPF, self._program(checks_senders=True))
         except (OSError, struct.error):
             attach_program(sock, SO_ATTACH_REUSEPORT_CBPF, self._program())
+
+
+def _in_turn(vnis: Iterable[int], tenants: Mapping[int, str]) -> list[int]:
+    """Puts each tenant's first port before any tenant's second, and so on."""
+    so_far: Counter[str | None] = Counter()
+    ranks = {}
+    for vni in vnis:
+        so_far[tenants.get(vni)] += 1
+        ranks[vni] = so_far[tenants.get(vni)]
+    return sorted(ranks, key=ranks.__getitem__)

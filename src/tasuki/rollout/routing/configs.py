@@ -274,6 +274,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
     waits = (*generation.waits, *generation.silent_waits)
     return NodeRoutes(
         deployment=generation.deployment,
+        tenant=owner.tenant if (owner := state.deployments.get(generation.deployment)) else "",
         generation=generation.number,
         version=release.version,
         packet_out_fields=release.build.packet_out_fields if ports else None,

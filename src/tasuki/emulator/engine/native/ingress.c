@@ -5,7 +5,7 @@
 
 enum { ETHERNET_HEADER_BYTES = 14, STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
 /* As in tasuki.forwarding.room. */
-enum { MOST_BUFFERED_BYTES = 128 << 20, TAKEN_FOR_EACH_FREE_BYTE = 4, TURN_BYTES = 2 << 20 };
+enum { MOST_BUFFERED_BYTES = 128 << 20, TURN_BYTES = 2 << 20 };
 
 /* Holds */
 
@@ -40,13 +40,18 @@ static inline Window *reviewed_window(Loop *self, Rule *rule, size_t group, Lane
     return window;
 }
 
-static bool has_room(Loop *self, i64 key, i64 size_bytes) {
-    i64 free_bytes = MOST_BUFFERED_BYTES + MOST_BUFFERED_BYTES / TAKEN_FOR_EACH_FREE_BYTE - size_bytes;
+static bool has_room(Loop *self, Rule *rule, i64 size_bytes) {
+    i64 of_other_tenants = 0, of_other_ports = 0;
     FOR_EACH(LaneHold, hold, self->holds) {
-        free_bytes -= held_records(hold).length;
-        size_bytes += hold->key == key ? held_records(hold).length : 0;
+        if (hold->key == rule->key)
+            size_bytes += held_records(hold).length;
+        else if (hold->tenant == rule->tenant)
+            of_other_ports += held_records(hold).length;
+        else
+            of_other_tenants += held_records(hold).length;
     }
-    return size_bytes <= TAKEN_FOR_EACH_FREE_BYTE * free_bytes;
+    const i64 for_tenant = ((i64)MOST_BUFFERED_BYTES * 25 / 16 - of_other_tenants) * 4 / 5;
+    return size_bytes <= (for_tenant - of_other_ports) * 4 / 5;
 }
 
 static bool has_a_way(Loop *self, Rule *rule, Exit *exit) {
@@ -62,15 +67,16 @@ static bool must_shed(Loop *self, Rule *rule, Exit *exit, LaneHold *hold, Frame 
     const bool is_granted = has_a_lease(self, rule, exit);
     if (hold && is_ample_backlog(window, self->now_s, held_packets(hold)) && (window->is_overloaded || (is_granted && excess)))
         return true;
-    return has_a_way(self, rule, exit) && !has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length);
+    return has_a_way(self, rule, exit) && !has_room(self, rule, RECORD_HEADER_BYTES + frame.length);
 }
 
 /* With no room, a lane that has a way sheds its hosts' packets. So only a backlog gets here, which is in memory already. */
 static void hold_packet(Loop *self, Rule *rule, Exit *exit, Frame frame, Label label) {
-    if (!has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length) && !has_a_way(self, rule, exit))
+    if (!has_room(self, rule, RECORD_HEADER_BYTES + frame.length) && !has_a_way(self, rule, exit))
         return count(self, rule, NO_PATH);
     if (!find_hold(self, rule->key, exit->group))
-        append(&self->holds, &(LaneHold){.key = rule->key, .tag = rule->tag, .group = exit->group}, sizeof(LaneHold));
+        append(&self->holds, &(LaneHold){.key = rule->key, .tag = rule->tag, .group = exit->group, .tenant = rule->tenant},
+               sizeof(LaneHold));
     Origin origin = {exit->group, rule->tag, 0, label.mark};
     add_packet(&find_hold(self, rule->key, exit->group)->packets, rule->tag | label.excess, frame, origin);
 }

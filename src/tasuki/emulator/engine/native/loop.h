@@ -44,6 +44,7 @@ typedef struct Rule {
     u64 first_lane;
     Py_buffer lane_numbers;
     Py_buffer lease_ends; /* for a VNI with leases, a double for each group */
+    i64 tenant;           /* whose room the packets take that wait for a lease */
     /* See leases.c. A VNI with leases has its `Renewals`, and a last segment has a `GroupExit` for each way out. */
     Py_buffer renewals, windows; /* With renewals, it has a `Window` for each lane. */
     double renew_at;
@@ -61,7 +62,7 @@ typedef struct {
 
 /* The packets of one lane that wait for its lease. It is never empty. The first bytes of each buffer have been released. */
 typedef struct {
-    i64 key, tag, group;
+    i64 key, tag, group, tenant;
     Outlet packets;
     size_t released_bytes, released_origin_bytes;
 } LaneHold;

@@ -247,13 +247,14 @@ static PyObject *set_lanes(Loop *self, PyObject *arguments) {
 }
 
 static PyObject *set_lease_ends(Loop *self, PyObject *arguments) {
-    i64 key;
+    i64 key, tenant;
     PyObject *ends;
     Rule *rule;
-    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LO", &key, &ends) || !(rule = rule_to_change(self, key)))
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LOL", &key, &ends, &tenant) || !(rule = rule_to_change(self, key)))
         return NULL;
     PyBuffer_Release(&rule->lease_ends);
     rule->lease_ends = (Py_buffer){0};
+    rule->tenant = tenant;
     return PyObject_GetBuffer(ends, &rule->lease_ends, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
 }
 

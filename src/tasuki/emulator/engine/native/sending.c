@@ -12,7 +12,13 @@ enum { LENGTH_BYTES = 2 };
 enum { GATHERED_BYTES = 256 << 10, ROUND_BYTES = 4 << 20 };
 static const double SHORTEST_WAIT_S = 0.001;
 
+/* A ring is one queue for all tenants, and for their leases too. So excess stays out of one that has this many packets,
+ * which a rack takes a tenth of a second to deliver. */
+enum { CROWDED_RING_PACKETS = 32 << 10 };
+
 double spare_bytes(Link *link) {
+    if (link->sent_packet_bytes && backlog_in_ring(&link->ring_out) > CROWDED_RING_PACKETS * link->sent_packet_bytes)
+        return 0;
     return Py_MIN(link->credit.level, link->credit.depth) - link->reserve_bytes;
 }
 

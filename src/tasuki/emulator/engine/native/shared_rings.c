@@ -72,9 +72,18 @@ Buffer room_in_ring(RingWriter *self) {
 RingPlace give_batch(RingWriter *self, size_t length) {
     RingPlace place = {self->head, length};
     self->reach_bytes = Py_MAX(self->reach_bytes, self->head % RING_BYTES + length);
+    if (self->head > self->given_until)
+        self->gap_end = self->head, self->gap_bytes = self->head - self->given_until;
     self->given_until = self->head += length;
     self->header->given_bytes = self->given_bytes += length;
     return place;
+}
+
+size_t backlog_in_ring(RingWriter *self) {
+    if (!self->header || is_empty(self))
+        return 0;
+    const u64 span_bytes = self->given_until - self->tail;
+    return span_bytes - (self->tail < self->gap_end ? Py_MIN(self->gap_bytes, span_bytes) : 0);
 }
 
 bool trim_ring(RingWriter *self) {

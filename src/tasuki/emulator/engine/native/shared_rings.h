@@ -19,6 +19,7 @@ typedef struct RingHeader RingHeader;
 typedef struct {
     RingHeader *header;
     u64 tail, given_until, head, given_bytes;
+    u64 gap_end, gap_bytes; /* where `head` last skipped to the next lap between two batches, and how far */
     size_t reach_bytes; /* how far into the ring batches have come since the last trim */
 } RingWriter;
 
@@ -39,6 +40,8 @@ int make_ring(RingWriter *);
 Buffer room_in_ring(RingWriter *);
 /* Gives the receiver the batch that has been written at the start of that room. */
 RingPlace give_batch(RingWriter *, size_t length);
+/* Returns how much the receiver has yet to take. */
+size_t backlog_in_ring(RingWriter *);
 /* Gives back the memory that recent batches did not need. Returns whether a later call may give back more. */
 bool trim_ring(RingWriter *);
 void close_ring_writer(RingWriter *);

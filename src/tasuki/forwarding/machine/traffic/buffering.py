@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.vertex import Duty, Vertex
-from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, has_room
+from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, Room
 
 STALE_AFTER_S = 14.0
 """Younger packets can still arrive within the 20 s that buffering may last under a leader."""
@@ -52,7 +52,7 @@ class PacketBuffer:
         self._sweeps: dict[str, int] = {}  # By deployment, the number of the last.
         self._found: dict[str, int] = {}  # By deployment, the newest lot at its last sweep.
         self._clock_s = 0.0  # It stands still while the node is paused.
-        self._bytes: Counter[str] = Counter()
+        self._room = Room[str]()
         self._takes_all = False
         self.packets: Counter[str] = Counter()  # By deployment.
 
@@ -72,12 +72,12 @@ class PacketBuffer:
 
     def put(self, end: NoRoute, batch: PacketBatch) -> bool:
         """Says whether there was room."""
-        deployment = end.vertex.generation.routes.deployment
-        fits = has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES)
+        deployment, tenant = (routes := end.vertex.generation.routes).deployment, routes.tenant
+        fits = self._room.fits(batch.frame_bytes, deployment, tenant, MOST_BUFFERED_BYTES)
         if not (fits or self._takes_all):
             return False
         charged_bytes = batch.frame_bytes if fits else 0
-        self._bytes[deployment] += charged_bytes
+        self._room.note(charged_bytes, deployment, tenant)
         self.packets[deployment] += batch.packets
         self._newest_lot += 1
         since_s = self._clock_s - end.vertex.waited_s
@@ -131,9 +131,9 @@ class PacketBuffer:
     def take(self, end: NoRoute) -> PacketBatch:
         """Some of the packets that have waited longest."""
         lot = self._lots[end].popleft()
-        deployment = end.vertex.generation.routes.deployment
-        self._bytes[deployment] -= lot.charged_bytes
-        self.packets[deployment] -= lot.batch.packets
+        routes = end.vertex.generation.routes
+        self._room.note(-lot.charged_bytes, routes.deployment, routes.tenant)
+        self.packets[routes.deployment] -= lot.batch.packets
         if not self._lots[end]:
             self._close(end)
         return lot.batch
@@ -170,7 +170,7 @@ class PacketBuffer:
     def forget(self, deployment: str) -> None:
         self._sweeps.pop(deployment, None)
         self._found.pop(deployment, None)
-        self._bytes, self.packets = +self._bytes, +self.packets
+        self.packets = +self.packets
 
     def _open(self, end: NoRoute) -> deque[_BufferedLot]:
         if end not in self._lots:

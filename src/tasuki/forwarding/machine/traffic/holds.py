@@ -1,7 +1,7 @@
 """Packets that are held at their entry, in order, until the entry's turn, its cells, or processor time."""
 
 import math
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
@@ -11,10 +11,10 @@ from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, Loop
-from tasuki.forwarding.room import TURN_BYTES, has_room
+from tasuki.forwarding.room import TURN_BYTES, Room
 
 MOST_HELD_BYTES = 256 << 20
-"""For one deployment. See `has_room`."""
+"""For one deployment. See `Room`."""
 _LONGEST_TURN_BYTES = 8 * TURN_BYTES
 MOST_DEFERRED_S = 30.0
 """An entry drops its deferred packets if it has not caught up in this much of all segments' run time.
@@ -33,7 +33,8 @@ class Holds:
     def __init__(
         self, loop: Loop, books: Books, rules: Rules, buffer: PacketBuffer, sort_output: Callable[[], None]
     ) -> None:
-        self.size_bytes: Counter[str] = Counter()
+        self._room = Room[str]()
+        self.size_bytes = self._room.taken_bytes
         self.is_filling = False
         """Set when some deployment's packets come to a hold that is nearly full."""
         self.deferring: dict[Vertex, float] = {}
@@ -43,20 +44,19 @@ class Holds:
         self._sort_output = sort_output
 
     def put(self, vertex: Vertex, batch: PacketBatch) -> None:
-        size_bytes, deployment = len(batch.records), vertex.generation.routes.deployment
-        if has_room(size_bytes, deployment, self.size_bytes, MOST_HELD_BYTES):
+        size_bytes, routes = len(batch.records), vertex.generation.routes
+        if self._room.fits(size_bytes, routes.deployment, routes.tenant, MOST_HELD_BYTES):
             self.note(vertex, size_bytes)
             vertex.held += batch.pieces(self._loop, LARGEST_PIECE_BYTES)
             if vertex in self._added_bytes:
                 self._added_bytes[vertex] += size_bytes
-            self.is_filling |= deployment in self.nearly_full()
+            self.is_filling |= routes.deployment in self.nearly_full()
         else:
             self._books.count_out(vertex.tag, "hold_overflow", batch.packets)
 
     def nearly_full(self) -> list[str]:
         """Returns the deployments that have no room to hold a third more."""
-        sizes = self.size_bytes
-        return [name for name, size in sizes.items() if not has_room(size // 3, name, sizes, MOST_HELD_BYTES)]
+        return self._room.nearly_full(MOST_HELD_BYTES)
 
     def has_caught_up(self, vertex: Vertex) -> bool:
         """Says whether an entry has run the packets that it had deferred when this was first asked."""
@@ -135,9 +135,8 @@ class Holds:
 
     def note(self, vertex: Vertex, size_bytes: int) -> None:
         """Notes that an entry keeps `size_bytes` more bytes, or fewer if that is negative."""
-        self.size_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
-        if not self.size_bytes[deployment]:
-            del self.size_bytes[deployment]
+        routes = vertex.generation.routes
+        self._room.note(size_bytes, routes.deployment, routes.tenant)
 
     def _count_ahead(self, vertex: Vertex, packets: int) -> None:
         if vertex in self._ahead:

@@ -199,6 +199,7 @@ class Rules:
                 lanes=vertex.lanes,
                 lease_ends=leases.ends if leases else None,
                 renewals=leases.renewals if leases else None,
+                tenant=routes.tenant,
             )
             self._loop.set_ingress(vertex.vni, rule)
 
