@@ -4,8 +4,9 @@ The two take turns. In its turn, Python takes the datapath's lock, feeds the new
 its own work, carries out the machine's output, and releases the lock so that packets move again.
 
 **A turn is short, whatever tenants and neighbours send.** The datapath hands over only so much at once, and
-leaves the rest in its sockets. After `LONGEST_TURN_S` the node asks for no more, and the machine puts off
-the entries that it has yet to examine. The next turn goes on, once packets and timers have had theirs.
+leaves the rest in its sockets. After `LONGEST_TURN_S` of processor time the node asks for no more, and the
+machine puts off the entries that it has yet to examine. The next turn goes on, once packets and timers have
+had theirs.
 """
 
 import asyncio
@@ -577,7 +578,7 @@ class Node:
         if not self._lock_depth:
             self._datapath.lock()
             self.turns += 1
-            self._turn_ends_at = time.monotonic() + LONGEST_TURN_S
+            self._turn_ends_at = time.thread_time() + LONGEST_TURN_S
         self._lock_depth += 1
 
     def _unlock(self) -> None:
@@ -586,7 +587,7 @@ class Node:
             self._datapath.unlock(self._awaited_activity())
 
     def _is_out_of_time(self) -> bool:
-        return time.monotonic() > self._turn_ends_at
+        return time.thread_time() > self._turn_ends_at
 
     def _awaited_activity(self) -> int:
         """Packets wake Python only if no timer is running that will look at them anyway."""

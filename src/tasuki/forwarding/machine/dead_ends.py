@@ -40,10 +40,7 @@ class DeadEnds:
         if neighbour in generation.away:
             return  # It had been vacated, so no packet awaits it.
         self._closing.account()
-        leading_there = (
-            group for hop in generation.hops_on(neighbour) for group in generation.groups.with_hop(hop)
-        )
-        for vertex in users_of(filter(_can_only_buffer, leading_there)):
+        for vertex in users_of(filter(_can_only_buffer, generation.groups_to(neighbour))):
             if vertex.is_open and not vertex.entry.watched:
                 self._tell_sources(vertex)
 

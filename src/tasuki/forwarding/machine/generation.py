@@ -3,13 +3,14 @@
 import enum
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
 
 from tasuki.forwarding.entries import (
     UNRUN,
     Ingress,
     NextHop,
 )
-from tasuki.forwarding.machine.next_hops import GroupTable
+from tasuki.forwarding.machine.next_hops import GroupTable, NextHopGroup
 from tasuki.forwarding.machine.vertex import Digests, Vertex
 from tasuki.forwarding.messages import Refuse, StreamMessage
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
@@ -185,6 +186,9 @@ class NodeGeneration:
     def hops_on(self, neighbour: str) -> list[NextHop]:
         return [hop for hop in self.groups.by_hop if hop.node == neighbour]
 
+    def groups_to(self, neighbour: str) -> list[NextHopGroup]:
+        return list(dict.fromkeys(chain.from_iterable(map(self.groups.with_hop, self.hops_on(neighbour)))))
+
     def note_departure(self, vertex: Vertex, neighbour: str) -> None:
         self.told_of_passing.clear()
         if neighbour not in vertex.sent_to:
@@ -269,7 +273,7 @@ class NodeGeneration:
         self.unjoined.discard(neighbour)
         if neighbour in self.routes.invitations:
             self.admitted.setdefault(neighbour, 0)
-        self.groups.note_change(self.groups.all)
+        self.groups.note_change(self.groups_to(neighbour))
         closed: Counter[NextHop] = Counter()
         for vertex in self.vertices:
             if vertex.closed:
@@ -287,7 +291,7 @@ class NodeGeneration:
         if self.has_open_edge(neighbour) and neighbour not in self.away:
             self.cut.add(neighbour)
         self.dead.add(neighbour)
-        self.groups.note_change(self.groups.all)
+        self.groups.note_change(self.groups_to(neighbour))
         self.loading.pop(neighbour, None)
         self.unconfirmed.discard(neighbour)
         self.inbound[neighbour] = self.outbound[neighbour] = 0

@@ -123,10 +123,8 @@ class Leaves:
     def _review_vacancies(self, generation: NodeGeneration, groups: list[NextHopGroup]) -> None:
         occupied = {vertex for vertex in generation.open_vertices if not vertex.is_vacated}
         changed = [group for group in groups if group.is_vacated != occupied.isdisjoint(group.users)]
-        for group in changed:
-            group.is_vacated = not group.is_vacated
         generation.groups.note_change(changed)
-        for vertex in users_of(changed):
+        for vertex in users_of([group for group in changed if _change_vacancy(group)]):
             if vertex.is_open:
                 self._traffic.open(vertex)
                 self._examine([vertex])
@@ -145,6 +143,16 @@ class Leaves:
     def _vacate(self, generation: NodeGeneration, hop: NextHop) -> None:
         generation.note_vacated(hop)
         self._traffic.send(hop.node, Vacated(generation.number, hop.entry, generation.leaves[hop]))
+
+
+def _change_vacancy(group: NextHopGroup) -> bool:
+    """Says whether the group needs new rules, as it gains or loses a last resort."""
+    ways, group.is_vacated = group.ways(), not group.is_vacated
+    if ways != group.ways():
+        return True
+    if group.number != TO_STANDBY and (hop := group.next_hop()):
+        group.use(hop)  # Its rules have gone on naming that hop.
+    return False
 
 
 def _uses(group: NextHopGroup, hop: NextHop) -> bool:

@@ -76,13 +76,13 @@ class Rebinding:
             generation.recovering[neighbour] = Recovery.DOWN  # Only a dial has failed, which is no news.
         else:
             generation.take_down(neighbour)
-            self._refresh(generation)
+            self._refresh(generation, neighbour)
 
     def give_up(self, generation: NodeGeneration, neighbour: str) -> None:
         """Closes a neighbour's edges for good."""
         self._stop_awaiting(generation, neighbour)
         generation.give_up(neighbour)
-        self._refresh(generation)
+        self._refresh(generation, neighbour)
 
     def supersede(self, generation: NodeGeneration) -> None:
         """Gives up every lost neighbour, except any that owes the answer to a promise or a suspension."""
@@ -127,7 +127,7 @@ class Rebinding:
     def suspend(self, generation: NodeGeneration, neighbour: str) -> None:
         self._traffic.send(neighbour, Suspend(generation.number))
         generation.suspend(neighbour, Recovery.SUSPENDING)
-        self._refresh(generation)
+        self._refresh(generation, neighbour)
 
     def hear_of_suspension(
         self, neighbour: str, generation: NodeGeneration, word: Suspend | Suspended
@@ -142,7 +142,7 @@ class Rebinding:
         generation.suspend(neighbour, Recovery.AWAY if isinstance(word, Suspend) else Recovery.DOWN)
         if generation.superseded:
             generation.give_up(neighbour)
-        self._refresh(generation)
+        self._refresh(generation, neighbour)
         if isinstance(word, Suspended):
             self.recall(generation)
 
@@ -183,7 +183,8 @@ class Rebinding:
             self._traffic.sort_output()
             for hop in awaiting - self._closing.resumed_hops(generation):
                 generation.note_refusal(hop, None)
-            self._refresh(generation)
+            self._closing.barriers.reroute(generation.groups.all, generation.vertices)
+            self._note_change()
 
     def _promise(self, generation: NodeGeneration, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
@@ -207,7 +208,7 @@ class Rebinding:
         self._closing.leaves.repeat_answers(generation, neighbour, rebind.leaves)
         self._closing.repeat_flushes(generation, neighbour)
         self._closing.deliveries.repeat(generation.routes.deployment, neighbour)
-        self._refresh(generation)
+        self._refresh(generation, neighbour)
 
     def _stop_awaiting(self, generation: NodeGeneration, neighbour: str) -> None:
         """A generation need wait only for the outcome of its first invitation, whatever that is."""
@@ -215,10 +216,14 @@ class Rebinding:
             generation.unbound.remove(neighbour)
             self._closing.changed = True
 
-    def _refresh(self, generation: NodeGeneration) -> None:
+    def _refresh(self, generation: NodeGeneration, neighbour: str) -> None:
         """Takes in a change of a neighbour's edges, which the leader may need to know of."""
         self._closing.barriers.lose_dead_hops(generation)
-        self._closing.barriers.reroute(generation.groups.all, generation.vertices)
+        beside = [
+            each for each in generation.vertices if neighbour in each.edges_in or neighbour in each.edges_out
+        ]
+        self._closing.barriers.reroute(generation.groups_to(neighbour), beside)
+        self._closing.examine(generation.vertices)
         self._note_change()
 
     def _note_change(self) -> None:
