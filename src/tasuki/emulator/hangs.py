@@ -2,7 +2,8 @@
 
 From outside, a spinning node looks like a node that waits for a core, which is given a minute. The difference
 is that a spinning node uses processor time and makes no progress. So a timer ticks on processor time, and the
-process dies after too many ticks in which its event loop did not turn and no segment finished a packet.
+process dies after too many ticks in which its event loop did not turn, no segment finished a packet, and no
+message or part of a config was dealt with.
 
 A node that is paused, starved or idle uses no processor time. So it is never killed, and never woken. A node
 that works through a long batch of slow packets is not killed either, since any tenant could otherwise kill a

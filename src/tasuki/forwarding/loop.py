@@ -5,7 +5,6 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
-from dataclasses import replace
 from typing import NamedTuple, cast
 
 from tasuki.fabric import TAG_BYTES
@@ -167,11 +166,7 @@ class PacketLoop:
         self._most_carried_bytes = budget_bytes - TAG_BYTES
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
-        if rule and rule.shared_exits:
-            rule = replace(
-                rule, exits={each.group: each.exit for each in rule.shared_exits} | dict(rule.exits)
-            )
-        self._rules[tag] = rule
+        self._rules[tag] = rule and rule.unshared()
         self._sampled.discard(tag)
         if rule and rule.runner:
             self._renumberings[tag] = MarkRenumbering(rule.ordering.copy_bits)

@@ -13,7 +13,7 @@ packet's tag, and a marker is sent only where they would not. So packets carry n
 import enum
 import struct
 from collections.abc import Container, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol
 
 from tasuki.fabric import TAG_BYTES
@@ -248,6 +248,11 @@ class Rule:
     holder: int = NO_TAG
     ways_out: tuple[GroupExit, ...] | None = None
     shared_exits: Sequence[SharedExit] = ()
+
+    def unshared(self) -> "Rule":
+        """Returns the same rule with all its groups in `exits`."""
+        shared = {each.group: each.exit for each in self.shared_exits}
+        return replace(self, exits=shared | dict(self.exits), shared_exits=()) if shared else self
 
 
 @dataclass(frozen=True, slots=True)

@@ -151,6 +151,7 @@ class StockLoop(PacketLoop):
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         if rule:
+            rule = rule.unshared()
             exits = {
                 g: each.backup if each and each.outlet >= GATE_OUTLETS else each
                 for g, each in rule.exits.items()

@@ -62,7 +62,7 @@ def routes_after(
         # A committed generation's edges belong to sessions that this node was no part of, unless it returns.
         is_committed = routes.generation in change.commits.get(routes.deployment, ())
         if routes.generation not in after and (routes.generation in returning or not is_committed):
-            check_routes(routes, node, neighbours, used_tags=())  # See `check_room`.
+            check_routes(routes, node, neighbours)  # `check_room` sees to its tags.
             after[routes.generation] = routes
     return after
 

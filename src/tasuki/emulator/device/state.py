@@ -52,6 +52,8 @@ from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Counters, DeviceConfig, Inventory, NodeChange
 from tasuki.wire.socket_keeper import leave_content, share_file, take_content
 
+_LARGE_ROUTES_BYTES = 32 << 10
+"""More take a turn's time to read and prepare, so a thread does that."""
 _LOOK_FOR_CODE_EVERY_S = 0.05
 
 log = structlog.get_logger()
@@ -295,13 +297,15 @@ class Device:
             with self._reporting_rejection(change.revision, authorise):
                 tables = await self._tables_after(change)
                 returning = returnable(self.node, tables.pipeline)
-                routes = routes_after(change, self.routes, self.name, self._neighbours, returning)
+                prepare = functools.partial(self._prepare_routes, change, returning)
+                is_large = sum(map(len, change.add_routes)) > _LARGE_ROUTES_BYTES
+                routes = await in_worker(prepare) if is_large else prepare()
                 self._check_routes(routes, tables)
                 authorise()
                 self.node.restrict_senders(change.senders)
             before, self.tables, self.routes = self.routes, tables, routes
             self.replicas.keep_only(each for number, each in before.items() if routes.get(number) is each)
-            with self.node.exclusive():
+            with self.node.reconfiguring():
                 apply_routes(self.node, change, before, routes)
             for segment in self.node.open_segments() if self._idle_counters else ():
                 self._idle_counters.pop(segment, None)  # A switch that returns runs it again.
@@ -316,6 +320,11 @@ class Device:
                 self.reporter.state_changed()
             else:
                 self.reporter.progressed()
+
+    def _prepare_routes(self, change: NodeChange, returning: frozenset[int]) -> dict[int, NodeRoutes]:
+        routes = routes_after(change, self.routes, self.name, self._neighbours, returning)
+        self.node.prepare(routes[number] for number in routes.keys() - self.routes.keys() - returning)
+        return routes
 
     async def _tables_after(self, change: NodeChange) -> DeviceTables:
         if not (change.add_banks or change.remove_banks):

@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import TypeVar, cast
 
 from tasuki.emulator.datapath import DROPPED, GATED, NewDatapath, Upcall, native_datapath
-from tasuki.emulator.engine import Cells
+from tasuki.emulator.engine import Cells, note_progress
 from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.node.capacity import CATCH_UP_S
@@ -152,7 +152,7 @@ class Node:
         self.has_announced_traffic = self._has_announced_drops = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._turn_ends_at = self._resting_until = 0.0
-        self._has_more_upcalls = False
+        self._has_more_upcalls = self._is_reconfiguring = self._have_routes_changed = False
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_export: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
@@ -255,12 +255,29 @@ class Node:
 
     def __exit__(self, *_: object) -> None:
         try:
-            if not self._is_closed:
+            if self._is_reconfiguring:
+                note_progress()
+            elif not self._is_closed:
                 self._carry_out()
         finally:
             self._unlock()
 
     # From the controller
+
+    @contextlib.contextmanager
+    def reconfiguring(self) -> Iterator[None]:
+        """Takes one turn for all of a config. What follows from its parts is done once, and not for each."""
+        with self.exclusive():
+            self._is_reconfiguring = True
+            try:
+                yield
+            finally:
+                self._is_reconfiguring = False
+                self._follow_ports()
+
+    def prepare(self, checked: Iterable[NodeRoutes]) -> None:
+        """Readies routes for `install`. It needs no turn, and may run on any thread."""
+        self._machine.prepare(checked)
 
     def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
         """Takes on its part of a fabric that has changed, while traffic flows."""
@@ -274,17 +291,18 @@ class Node:
         with self.exclusive():
             self._machine.install(routes)
             self._grown.expect(routes)
-            self._follow_ports()
+            self._note_routes()
 
     def remove(self, generation: int) -> None:
         with self.exclusive():
             self._machine.remove(generation)
-            self._follow_ports()
+            self._note_routes()
 
     def commit(
         self, deployment: str, generations: tuple[int, ...], invited: frozenset[str] = frozenset()
     ) -> None:
         with self.exclusive():
+            self._follow_ports()
             if self._machine.origin_of_cpu_port(deployment) is None:
                 self.cpu_ports.forget_senders(deployment)
             self._machine.commit(deployment, generations, invited)
@@ -292,7 +310,7 @@ class Node:
     def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:
         with self.exclusive():
             self._machine.confirm_invitations(revision, invited)
-            self._follow_ports()
+            self._note_routes()
 
     def lose_controller(self) -> None:
         if not self._is_closed:
@@ -316,6 +334,7 @@ class Node:
 
     def transfer_vnis(self, transfers: Mapping[int, int]) -> None:
         with self.exclusive():
+            self._follow_ports()
             self._machine.transfer_vnis(transfers)
 
     def _empty_sockets(self, vnis: Container[int]) -> bool:
@@ -323,6 +342,7 @@ class Node:
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         with self.exclusive():
+            self._follow_ports()
             self._machine.await_ports(ports)
 
     def probe(self, neighbours: frozenset[str]) -> None:
@@ -353,7 +373,7 @@ class Node:
         with self.exclusive():
             self._links.in_service = False
             self._machine.reset()
-            self._follow_ports()
+            self._note_routes()
 
     def bring_up(self) -> None:
         self._links.in_service = True
@@ -551,7 +571,16 @@ class Node:
             self._hosts.collect_counts()
         return self._machine.counts()
 
+    def _note_routes(self) -> None:
+        self._have_routes_changed = True
+        if not self._is_reconfiguring:
+            self._follow_ports()
+
     def _follow_ports(self) -> None:
+        """Must come before any port opens, and before its strays are judged."""
+        if not self._have_routes_changed:
+            return
+        self._have_routes_changed = False
         self._grown.forget_unrouted()
         if self._hosts:
             self._hosts.follow_ports()
@@ -562,7 +591,7 @@ class Node:
             self.restrict_senders(self._senders)
         except InputError:
             self._machine.remove(generation)
-        self._follow_ports()
+        self._note_routes()
 
     # Turns
 
@@ -616,6 +645,7 @@ class Node:
                 else:
                     for upcall in alike:
                         self._handle(*upcall)
+                note_progress()
             # Held-up links go on next, so their packets must find the rules that the messages lead to.
             if not self._machine.settled:
                 self._carry_out()

@@ -9,17 +9,25 @@ from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import GROUPS, TAGS
 
 
-def check_routes(
-    routes: NodeRoutes, node: str, neighbours: Container[str], used_tags: Container[int]
-) -> None:
-    for fault in _faults(routes, node, neighbours, used_tags):
-        raise InputError(f"Generation {routes.generation} of {routes.deployment} on {node} {fault}.")
+def check_routes(routes: NodeRoutes, node: str, neighbours: Container[str]) -> None:
+    for fault in _faults(routes, node, neighbours):
+        raise _error(routes, node, fault)
 
 
-def _faults(routes: NodeRoutes, node: str, neighbours: Container[str], used: Container[int]) -> Iterator[str]:
+def check_tags_are_free(routes: NodeRoutes, node: str, used_tags: Container[int]) -> None:
+    first = routes.first_tags.get(node, 0)
+    for tag in filter(used_tags.__contains__, range(first, first + len(routes.entries))):
+        raise _error(routes, node, f"cannot have tag {tag}")
+
+
+def _error(routes: NodeRoutes, node: str, fault: str) -> InputError:
+    return InputError(f"Generation {routes.generation} of {routes.deployment} on {node} {fault}.")
+
+
+def _faults(routes: NodeRoutes, node: str, neighbours: Container[str]) -> Iterator[str]:
     ports = {port.port for port in routes.ports}
     for tag, entry in enumerate(routes.entries, routes.first_tags.get(node, TAGS)):
-        if tag in used or not 0 <= tag < TAGS:
+        if not 0 <= tag < TAGS:
             yield f"cannot have tag {tag}"
         if isinstance(entry.action, Run) and entry.action.segment not in routes.bindings:
             yield f"has no binding for segment {entry.action.segment}"

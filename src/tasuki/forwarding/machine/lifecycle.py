@@ -6,7 +6,7 @@ from typing import Any
 
 from tasuki.errors import InputError
 from tasuki.forwarding.entries import Ingress, Run
-from tasuki.forwarding.machine.checks import check_routes
+from tasuki.forwarding.machine.checks import check_routes, check_tags_are_free
 from tasuki.forwarding.machine.dead_ends import DeadEnds
 from tasuki.forwarding.machine.generation import NodeGeneration
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
@@ -51,6 +51,7 @@ class Lifecycle(Sessions):
         """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
         self._segments, self._digests, self._empty_sockets = segments, digests, empty_sockets
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
+        self._prepared: dict[int, NodeGeneration] = {}
         self._newest_held = 0
         self._dead_ends = DeadEnds(self._traffic, self._closing)
         self._renewals = Renewals(
@@ -62,6 +63,16 @@ class Lifecycle(Sessions):
         self._has_opened_ports = False
 
     # Installing and removing
+
+    def prepare(self, checked: Iterable[NodeRoutes]) -> None:
+        """Does the long part of the next installs, whose routes have passed `check_routes`.
+
+        It touches nothing that is in use, so any thread may call it while packets move.
+        """
+        self._prepared = {routes.generation: self._build(routes) for routes in checked}
+
+    def _build(self, routes: NodeRoutes) -> NodeGeneration:
+        return NodeGeneration(routes, routes.first_tags.get(self._name, 0))
 
     def install(self, routes: NodeRoutes) -> None:
         if (held := self._generations.get(routes.generation)) and held.is_unloaded:
@@ -83,8 +94,11 @@ class Lifecycle(Sessions):
                     self._registers.receive(neighbour, message)
 
     def _add(self, routes: NodeRoutes, *, is_by_invitation: bool = False) -> NodeGeneration:
-        check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)
-        generation = NodeGeneration(routes, routes.first_tags.get(self._name, 0))
+        generation = self._prepared.pop(routes.generation, None)
+        if generation is None or generation.routes is not routes:
+            check_routes(routes, self._name, self._traffic.links.numbers)
+            generation = self._build(routes)
+        check_tags_are_free(routes, self._name, self._traffic.vertices)
         generation.is_by_invitation = is_by_invitation
         self._registers.add(generation)
         try:
@@ -306,7 +320,7 @@ class Lifecycle(Sessions):
             return False
         if routes.generation != number or routes.bindings or self._name not in self._traffic.links.endpoints:
             raise InputError(f"{neighbour} sent an invitation that is for no endpoint of that generation.")
-        check_routes(routes, self._name, self._traffic.links.numbers, used_tags=())
+        check_routes(routes, self._name, self._traffic.links.numbers)
         known = self._committed.get(routes.deployment)
         rivals = sharing_tags(self._name, routes, self._generations.values())
         return number >= max([*rivals, *(known.generations if known else ())], default=0)
