@@ -9,7 +9,7 @@ from structlog.testing import capture_logs
 
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.forwarding.feeds import take_feed
-from tasuki.rollout import Policy, Stage, hosts_of, intent
+from tasuki.rollout import Stage, hosts_of, intent
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
@@ -51,11 +51,13 @@ def answer_of_a_switch_that_fails(feed):
 
 
 def with_a_write_that_fails(
-    *, is_slow: bool = False, earlier_writes: tuple[str, ...] = (), may_ride: bool = True
+    *, is_slow: bool = False, earlier_writes: tuple[str, ...] = (), awaits_return: bool = False
 ) -> Failing:
-    cluster = Failing(policy=Policy(rides_out_reprogramming=may_ride))
+    """If it `awaits_return`, `a` is back from its detour round `b`. New routes begin their feeds afresh."""
+    cluster = Failing()
     cluster.deploy("a", "xy")
     cluster.deploy("b", "z")
+    cluster.until(lambda: not (awaits_return and cluster.leader.state.current("a").missing))
     for table in earlier_writes:
         cluster.leader.write("a", {(table, 1): 1})
         cluster.until(lambda: not cluster.leader.asked)
@@ -118,12 +120,11 @@ def test_a_drain_goes_ahead_once_the_deployment_is_deleted():
     cluster.until(lambda: progress_of(cluster, "m").state == "ready")
 
 
-@pytest.mark.parametrize("may_ride", [False, True])
-def test_another_deployments_edit_goes_live_on_other_switches(may_ride):
+def test_another_deployments_edit_goes_live_on_other_switches():
     """Its switches are already draining when the failure comes to be known."""
-    cluster = with_a_write_that_fails(is_slow=True, may_ride=may_ride)
+    cluster = with_a_write_that_fails(is_slow=True)
     assert cluster.submit("b", "w") is None
-    cluster.until(lambda: cluster.leader.state.pending("a") or cluster.leader.state.current("a").absences)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
     cluster.is_slow = False
     cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=60)
 
@@ -235,7 +236,7 @@ def test_the_checks_notice_routes_that_are_committed_before_they_are_level(monke
 
 
 def test_a_feed_that_keeps_failing_is_sent_ever_more_seldom():
-    cluster, sent = with_a_write_that_fails(), []
+    cluster, sent = with_a_write_that_fails(awaits_return=True), []
     deliver = cluster._deliver_feeds
 
     def count_and_deliver():
