@@ -6,12 +6,25 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import Fabric
-from tasuki.rollout import AdminState, Build, Generation, intent, packet_counts
+from tasuki.rollout import (
+    AdminState,
+    Build,
+    Generation,
+    Maintenance,
+    RouteBatch,
+    Situation,
+    State,
+    intent,
+    packet_counts,
+)
+from tasuki.rollout.model.generation_records import Absence, Ride
+from tasuki.rollout.model.lifecycle import Cause
 from tasuki.rollout.operations.health import health_of
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drain_plan import generations_until
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
+from tests.rollout.test_time import delay_jobs
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.writes import WritingLeader, WritingWorld
 
@@ -195,3 +208,27 @@ def test_writes_go_on_without_a_host_which_returns_only_once_it_has_them(monkeyp
     with pytest.raises(BrokenPromiseError) as caught:
         reload_a_host_that_is_slow_to_get_its_entries()
     assert caught.value.promise == ONE_VERSION
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+@pytest.mark.parametrize("kind", ["relay", "host"])
+def test_a_ride_that_an_earlier_release_began_ends_in_a_detour_and_loses_nothing(kind, is_granted):
+    cluster = with_a_bystander()
+    first, switch = routes(cluster), role(cluster, kind)
+
+    def order_to_leave(given: Situation) -> State:
+        draft = given.draft()
+        intent.maintenance.set_maintenance(draft, "m", Maintenance((switch,), False, given.now_s))
+        draft.transition(switch, Cause.CLAIMED)
+        absences = {switch: Absence(draft.state.next_serial(), given.now_s)}
+        draft.update_generation(first, ride=Ride(absences, {}, first.routing.lasting))
+        return draft.state
+
+    if is_granted:
+        delay_jobs(cluster, 2, lambda job: isinstance(job, RouteBatch))
+    cluster.change(order_to_leave)
+    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.DRAINED)
+    assert bool(routes(cluster).granted) or not is_granted
+    cluster.until(lambda: first.number not in cluster.leader.state.generations)
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.expect_nothing_lost()

@@ -111,3 +111,13 @@ def test_a_release_that_is_stuck_is_split_again_some_time_after_another_was_edit
     cluster.wait(cluster.policy.split_again_after_s / 2)
     assert "a" not in splits
     cluster.until(lambda: "a" in splits)
+
+
+def test_a_split_that_exceeds_a_lowered_budget_is_not_kept():
+    cluster, jobs = Scenario(), []
+    cluster.deploy("a", "x")
+    build, compile_as_usual = cluster.build("a", "x"), cluster.compile
+    cluster.compile = lambda job: jobs.append(job) or compile_as_usual(job)
+    service = replace(build.chain.service, max_metadata_bytes=3)
+    cluster.answer(cluster.send_version("a", replace(build, chain=replace(build.chain, service=service))))
+    assert jobs and not any(job.may_keep_split for job in jobs)

@@ -18,7 +18,7 @@ from collections.abc import Collection, Iterable, Sequence, Set
 from dataclasses import dataclass
 
 from tasuki.fabric import Reason, Service
-from tasuki.place.model import Chain, Placed, Placement
+from tasuki.place.model import Chain, Outage, Placed, Placement
 from tasuki.place.network import Network, NetworkView
 
 HostRows = Sequence[Collection[str]]
@@ -136,6 +136,16 @@ def alternatives(network: Network, chain: Chain, hosts: HostRows) -> set[frozens
     uplinks = set(map(network.switches_beside, racks))
     stops = {*map(frozenset, hosts), *uplinks}
     return stops.union(map(network.switches_beside, frozenset[str]().union(*stops)))
+
+
+def cut_switches_to_last_two(network: Network, chain: Chain, placement: Placement) -> set[str]:
+    """Return the switches whose outage would put one of the last two copies of a segment out of reach."""
+    view, found = network.without(Outage()), set[str]()
+    hosts = [[copy.switch for copy in copies] for copies in placement.copies]
+    for cut in network.fabric.cut_switches.intersection(placement.route_entries):
+        if min(map(len, CopiesInView(view.without_cut(cut), chain, hosts).copies_in_reach())) == 1:
+            found.add(cut)
+    return found
 
 
 def last_two(groups: Iterable[Collection[str]], away: Set[str]) -> frozenset[str]:

@@ -12,7 +12,7 @@ from tasuki.place import (
     lacks_a_spare,
     lacks_room,
 )
-from tasuki.place.redundancy import CopiesInView, copies_to_spare
+from tasuki.place.redundancy import CopiesInView, copies_to_spare, is_guarded
 from tasuki.place.transit import backbone
 from tasuki.rollout import intent
 from tasuki.rollout.intent import layouts
@@ -81,6 +81,11 @@ def find_placement(
     if isinstance(placement, Refusal) and move and (keeping := _keeping_loaded_copies(situation, job, move)):
         other = keeping.run(network)
         placement = other if isinstance(other, Placement) else placement
+    is_cornered = move and not move.successor and any(spares.cornered(situation, move.old))
+    if isinstance(placement, Refusal) and is_cornered and is_guarded(chain) and not job.without_spares:
+        # The drain waits for its `min_copies`, which are a backup already. Its other copies can follow.
+        fewer = replace(job, without_spares=True).run(network)
+        placement = fewer if isinstance(fewer, Placement) else placement
     # A cut switch of the fabric may still separate none of this deployment's flows. The rehearsal will tell.
     doubtful = job.occupancy.pinned & situation.fabric.cut_switches
     doubtful -= undrainable.union(situation.state.requested(), situation.observed.down)

@@ -3,11 +3,11 @@
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place.redundancy import is_guarded
 from tasuki.rollout.draining.switches import cannot_empty
 from tasuki.rollout.model.deployment_records import Deployment, Release, Step
-from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.lifecycle import Cause
+from tasuki.rollout.model.plans import plans_of
 from tasuki.rollout.model.room import lasting_entries
 from tasuki.rollout.model.state import State
 from tasuki.rollout.registers import handovers, standbys
@@ -16,7 +16,7 @@ from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
 from tasuki.rollout.routing.relocations import nodes_with_long_waits
 from tasuki.rollout.routing.router import Router, unreserved_entries
 from tasuki.rollout.routing.routes import install, record_detour
-from tasuki.rollout.view.backups import breaches_by_taking
+from tasuki.rollout.view.backups import breaches_by_taking, guarded_plans
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 
@@ -55,14 +55,13 @@ def try_claiming(
     for switch in filter(situation.up, switches):
         if held := cannot_empty(situation, switch):
             return draft, held, None
+    if not allow_drops and (breaches := _breaches(situation, switches)):
+        return draft, breaches, None
     for switch in switches:
         draft.transition(switch, Cause.CLAIMED)
         draft.update_node(switch, blocked=(), hindered=())
     state = draft.state
     crossing = sorted(deployments_crossing(state, switches), key=lambda deployment: deployment.id != first)
-    for deployment in () if allow_drops else crossing:
-        if breaches := _breaches(situation, deployment, switches):
-            return draft, breaches, None
     router = yield from Router.prepared(draft, crossing, lenders, step=step)
     for deployment in crossing:
         yield ForSlice()
@@ -78,17 +77,14 @@ def try_claiming(
     return draft, (), None
 
 
-def _breaches(situation: Situation, deployment: Deployment, switches: list[str]) -> tuple[Reason, ...]:
-    """Hold the release that serves to the rules, and any that is about to take over."""
-    state = situation.state
-    for generation in filter(None, (state.current(deployment.id), state.pending(deployment.id))):
-        release = (
-            None
-            if generation.loading and generation.stage is Stage.PENDING
-            else state.release(generation.release)
-        )
-        if release and is_guarded(release.chain):
-            hosts, outage = situation.hosts(release), situation.outage()
+def _breaches(situation: Situation, switches: list[str]) -> tuple[Reason, ...]:
+    """Hold each release that serves to its `min_copies`, and each whose flip has been laid."""
+    state, outage = situation.state, situation.outage()
+    for plan in guarded_plans(plans_of(state)).values():
+        pending = state.pending(plan.deployment.id)
+        flipping = state.release(pending.release) if pending and not pending.loading else None
+        for release in filter(None, {plan.serving: None, flipping: None}):
+            hosts = situation.hosts(release)
             if reasons := breaches_by_taking(situation.network, release.chain, hosts, outage, switches):
                 return reasons
     return ()

@@ -19,7 +19,6 @@ from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.records import RESTART, ChangeStep, MachineRecord
 from tasuki.rollout.model.state import Maintenance, State
-from tasuki.rollout.routing.riding_out import needs_fresh_routes
 from tasuki.rollout.view.giving_up import is_given_up
 from tasuki.rollout.view.situation import Situation
 
@@ -122,7 +121,7 @@ def restart_racks(situation: Situation, machine: MachineRecord) -> None:
         in_use = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.CLOSED]
         if len(in_use) > 1 and (is_patient or _is_flipping(situation, in_use)):
             busy.add(deployment.name)
-        if any(each.ride and (is_patient or not needs_fresh_routes(situation, each)) for each in in_use):
+        if is_patient and any(each.ride for each in in_use):
             busy.add(deployment.name)
     room = policy.racks_at_once - sum(bool(users[name]) for name in away)
     for name, boot in sorted(machine.outdated.items()):

@@ -61,10 +61,8 @@ class Policy:
     longest_turn_s: float = 2.0
     """A generation that is slower than this waits for something, and no longer keeps paced work back."""
 
-    # Riding out planned outages
+    # Rides that Tasuki 0.7.0 began: see `riding_out.py`
 
-    fresh_backups_after_s: float = 3.0
-    """A deployment that has been on its backups for this long gets new routes, with backups of their own."""
     flows_return_within_s: float = 0.6
     """A switch that was told to return has by then reported any link that is still suspended."""
 

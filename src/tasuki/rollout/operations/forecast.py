@@ -156,6 +156,11 @@ def forecast_drain(
         _without_deleted(present), name, names, allow_drops=allow_drops
     )
     claimed = yield from claim(draft)
+    # A paused version that is found to hold the drain up is placed again.
+    if moves := {key: move for key, move in wanted_moves(claimed).items() if move.afresh}:
+        yield from _suppose_moves(claimed, moves, moved, stuck)
+        claimed.memory.drains.clear()
+        claimed = yield from claim(claimed)
     state = claimed.state
     blocked = {s: state.node(s).blocked for s in names if claimed.admin_state(s) is AdminState.IN_SERVICE}
     if waiting := [switch for switch, reasons in blocked.items() if not reasons]:
@@ -253,7 +258,18 @@ def _suppose_moves(
             draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
         else:
             made.update(outcome)
+            _suppose_routes_closed(draft, deployment.id)
     moved |= made
+
+
+def _suppose_routes_closed(draft: Situation, name: str) -> None:
+    """Drop the routes of a deployment that has moved clear of the drain. They hold its old room and cells."""
+    state = draft.state
+    serving = state.release(state.deployments[name].serving)
+    if serving and state.requested().isdisjoint(serving.placement.route_entries):
+        for generation in state.generations_of(name):
+            if generation.release != serving.serial:
+                del state.generations[generation.number]
 
 
 def _suppose_move(

@@ -23,11 +23,13 @@ from tasuki.place import (
 from tasuki.rollout.model.deployment_records import Deployment, ExplicitRoutes, Release, Step
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import Derived, IndexedTable, derived_by, inverted
+from tasuki.rollout.model.plans import plans_of
 from tasuki.rollout.model.room import charge_for, largest_charge, wanted_by
 from tasuki.rollout.model.state import NodeRecord
 from tasuki.rollout.model.sums import others_of
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.routing.schedule import Schedule, along, explicit_routes, usable
+from tasuki.rollout.view.backups import guarded_plans
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
 
@@ -152,6 +154,9 @@ class FabricAtRest:
         self._postures: dict[str, list[Posture]] = defaultdict(list)
         self._owners: dict[int, str] = {}
         self._off_their_placement: set[str] = set()
+        self._unmovable: frozenset[str] = frozenset()
+        """The nodes of routes that must stay until a flip, since no new ones may use their drained link."""
+        self._guarded = guarded_plans(plans_of(state)).keys()
         self._only_uplinks: dict[Release, set[str]] = {}
         self._ordered_copies = _ordered_copies(state.nodes)
         self._releases_by_switch = _releases_by_switch(state.releases)
@@ -206,6 +211,9 @@ class FabricAtRest:
                 if goal or release.serial != self._state.deployments[name].serving:
                     return
                 routes = self._kept_on_a_drained_link(name, release, routes) or routes
+            elif routes.stranded and (kept := self._kept_on_a_drained_link(name, release, routes)):
+                routes = kept
+                self._unmovable |= kept.lasting
             self._room.add(name, routes)
             self._off_their_placement.add(name)
         self._owners[release.serial] = name

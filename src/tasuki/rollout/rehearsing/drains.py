@@ -39,6 +39,8 @@ class DrainRehearsal(FabricAtRest):
 
     def _drain(self, switch: str, postures: list[Posture], room: Charges) -> tuple[Reason, ...]:
         """Route everyone around a switch and note that as a step, or else say what harm it does."""
+        if switch in self._unmovable:
+            return (Reason("no_path", "Routes cross it that must stay until they have left a drained link."),)
         crossing, network = [], self._situation.network
         for posture in sorted(postures, key=lambda each: each.deployment):
             release = posture.release
@@ -46,10 +48,10 @@ class DrainRehearsal(FabricAtRest):
             if is_on_it or isinstance(posture.routes, Routing):
                 if self._is_indispensable(switch, release, posture.hosts):
                     return (Reason("no_path", "It has a segment's last copy, or is a rack's last switch."),)
-                outage = Outage(self._absent)
-                if breaches := breaches_by_taking(network, release.chain, posture.hosts, outage, [switch]):
-                    return breaches
                 crossing.append(posture)
+            outage = Outage(self._absent)
+            if breaches := breaches_by_taking(network, release.chain, posture.hosts, outage, [switch]):
+                return breaches
         moving = [each for each in crossing if carries_through(each.routes, switch)]
 
         # Some deployments' backups prove nothing, if other deployments' detours may take their room.

@@ -108,12 +108,12 @@ class Rehearsal(DrainRehearsal):
         return Posture(name, release, hosts, self._routes_at_rest(name, release, hosts))
 
     def _others(self, name: str, coming: Release, switch: str) -> list[Posture]:
-        """List the postures of other deployments that may cross a switch.
+        """List the postures of other deployments that may cross a switch, or need it as a backup.
 
         An earlier rollout ends its turns first.
         """
         serials = self._owners.keys() & self._releases_by_switch.get(switch, {}).keys()
-        near = self._off_their_placement.union(map(self._owners.__getitem__, serials)) - {name}
+        near = self._off_their_placement.union(map(self._owners.__getitem__, serials), self._guarded) - {name}
         postures = (posture for other in sorted(near) for posture in self._postures[other])
         return [each for each in postures if each.goal is None or age_of(each.goal) > age_of(coming)]
 

@@ -8,7 +8,7 @@ from tasuki.rollout.model.indexed import difference
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import buffering, early_routes, rest, riding_out
+from tasuki.rollout.routing import buffering, early_routes, rest
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.misfits import is_outdated
@@ -87,7 +87,7 @@ def can_wait_for_an_outage(situation: Situation, deployment: Deployment) -> bool
         return False
     if is_a_repair(situation, deployment, state.release(current.release)) or harm(NO_ROUTES, current.routing):
         return False
-    if riding_out.needs_fresh_routes(situation, current):
+    if current.ride:
         return False
     return not (has_lost_a_part(situation, current) or is_outdated(state, current))
 

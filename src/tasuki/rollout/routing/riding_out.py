@@ -1,16 +1,16 @@
-"""Lets a generation *ride out* a switch's planned outage on the backups that it has, with no new generation.
+"""Ends the *rides* that a leader of Tasuki 0.7.0 has left in the store, as it may amid an upgrade.
 
-The nodes move the flows and prove the switch empty: see `forwarding/machine/outages.py`. The leader takes
-four steps, and stores each in the generation's `Ride`, so a new leader just carries on.
+A generation that rides out a switch's outage is on its backups, and has no further one. So no leader begins
+a ride any more, and one that it finds gets fresh routes at once. Until those are committed, the nodes follow
+the stored `Ride`: see `forwarding/machine/outages.py`.
 
-1. It **orders** the switch to leave, as it claims it. `boarding.py` says which generations can do without it.
-2. It **grants** the switch once that has reported itself empty for this very order.
+1. The switch has been **ordered** to leave.
+2. The leader **grants** the switch once that has reported itself empty for this very order.
 3. It **ends the order** once the switch is in service again, and its segments have all written entries. If
    nothing was granted, that is a withdrawal. So a granted switch stays empty until the leader says otherwise.
 4. It **ends the ride**, and frees its room on links, once no link is suspended any more.
 
-A ride never holds up new routes, since a commit closes the generation without the switch. So every mishap has
-the same remedy as ever, a new generation, and so has a ride that `needs_fresh_routes`.
+A ride never holds up new routes, since a commit closes the generation without the switch.
 """
 
 from dataclasses import replace
@@ -119,22 +119,3 @@ def can_return(situation: Situation, generation: Generation, switch: str) -> boo
     if keeps_cells and not standbys.leaves_room_for_kept_cells(situation, switch, wanted.values()):
         return False
     return all(release.chain.segments[index].id in wanted for index in running)
-
-
-def needs_fresh_routes(situation: Situation, generation: Generation) -> bool:
-    """Say whether a ride has lasted too long to do without further backups, or is not going to end."""
-    if (ride := generation.ride) is None:
-        return False
-    since_s = min((each.since_s for each in ride.absences.values()), default=ride.returned_s)
-    if not since_s <= situation.now_s <= since_s + situation.policy.fresh_backups_after_s:
-        return True
-    if not generation.members.isdisjoint(situation.state.requested().intersection(ride.absences)):
-        return True
-    drained = {each for each in generation.granted if situation.admin_state(each) is AdminState.DRAINED}
-    if not all(situation.holds(switch, generation) for switch in generation.granted - drained):
-        return True
-    deployment = situation.state.deployments[generation.deployment]
-    is_flip_coming = situation.state.next_release(deployment) is not situation.state.release(
-        deployment.serving
-    )
-    return bool(drained) and not is_flip_coming

@@ -18,7 +18,7 @@ from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import note_owner
 from tasuki.rollout.registers import standbys
-from tasuki.rollout.routing import buffering, drain_plan, rest, riding_out, schedule, usable_copies
+from tasuki.rollout.routing import buffering, drain_plan, rest, schedule, usable_copies
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
 from tasuki.rollout.routing.needs import Need
@@ -50,7 +50,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.REPAIR
     has_changed = (
         has_lost_a_part(situation, current)
-        or riding_out.needs_fresh_routes(situation, current)
+        or current.ride is not None
         or _has_other_hosts(situation, current, release)
         or is_outdated(state, current)
         or current.is_withheld != deployment.withholds(release)

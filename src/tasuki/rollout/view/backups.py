@@ -7,8 +7,15 @@ from tasuki.fabric import Reason
 from tasuki.place import Chain, Network, Outage, Placement, each_copy, redundancy
 from tasuki.place.redundancy import CopiesInView, HostRows
 from tasuki.rollout.model.deployment_records import Release
-from tasuki.rollout.model.indexed import cached_while_alive
+from tasuki.rollout.model.indexed import cached_while_alive, mapped
+from tasuki.rollout.model.plans import ReleasePlan
 from tasuki.rollout.view.situation import Situation, in_words
+
+
+@mapped
+def guarded_plans(plan: ReleasePlan) -> ReleasePlan | None:
+    """Keep the plans of the deployments that `breaches_by_taking` can find any for."""
+    return plan if any(redundancy.is_guarded(each.chain) for each in plan.releases) else None
 
 
 def breaches_by_taking(
@@ -29,12 +36,13 @@ def copies_in_reach(network: Network, release: Release, away: frozenset[str]) ->
 
 
 def last_backups(situation: Situation) -> tuple[frozenset[str], frozenset[str]]:
-    """Return the switches whose outage would cost some deployment its backup, and the hosts among them."""
+    """Return the switches whose outage would cost some deployment a backup, and those that cost a copy."""
     away = situation.state.requested().union(situation.observed.down)
     serving = [release for release in _serving(situation) if release.chain.service.copies > 1]
     groups = set[frozenset[str]]().union(*(_alternatives(release, situation.network) for release in serving))
     rows = (row for release in serving for row in release.hosts)
-    return redundancy.last_two(groups, away), redundancy.last_two(rows, away)
+    hosts = redundancy.last_two(rows, away).union(*(_cuts(release, situation.network) for release in serving))
+    return redundancy.last_two(groups, away) | hosts, hosts
 
 
 def alternatives_by_switch(
@@ -55,7 +63,7 @@ def should_await_a_return(groups: Collection[frozenset[str]], away: Set[str], re
 
 
 def spent_by(situation: Situation, chain: Chain, placement: Placement) -> tuple[Reason, ...]:
-    """Warn if a placement must reprogram switches that hold one of the last two copies of some segment."""
+    """Warn if a placement must reprogram switches whose outage leaves some segment one copy."""
     _, hosts = last_backups(situation)
     copies = each_copy((chain, placement))
     loading = {copy.switch for segment, copy in copies if segment.id not in situation.loaded(copy.switch)}
@@ -63,7 +71,7 @@ def spent_by(situation: Situation, chain: Chain, placement: Placement) -> tuple[
         return ()
     message = (
         f"For lack of idle switches it reprograms {in_words(spent)}."
-        " Segments that run there have one copy meanwhile, so one failure could stop them."
+        " Some segments have one copy meanwhile, so one failure could stop them."
     )
     return (Reason("one_copy", message, subjects=tuple(spent), remedy="Add or free switches."),)
 
@@ -76,3 +84,8 @@ def _serving(situation: Situation) -> Iterator[Release]:
 @cached_while_alive
 def _alternatives(release: Release, network: Network) -> set[frozenset[str]]:
     return redundancy.alternatives(network, release.chain, release.hosts)
+
+
+@cached_while_alive
+def _cuts(release: Release, network: Network) -> set[str]:
+    return redundancy.cut_switches_to_last_two(network, *release.placed)
