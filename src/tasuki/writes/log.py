@@ -11,7 +11,7 @@ log (see `entries/merging/`) gets a *branch*, which is a lineage with a number t
 import zlib
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -141,8 +141,12 @@ def _superseded_bytes(records: Sequence[FeedRecord], rewrites: Mapping[Space, in
     return superseded_bytes
 
 
-def compact(records: Sequence[FeedRecord]) -> list[FeedRecord]:
+def compact(
+    records: Sequence[FeedRecord], undoable: Mapping[Space, Container[bytes]] | None = None
+) -> list[FeedRecord]:
     """Keep only each key's last change, and drop the changes of a key that was inserted and deleted.
+
+    The deletion of an `undoable` key stays, since an undo could otherwise give it a row again.
 
     A change stays in its own record unless the record has become small, so a large load is not written twice.
     """
@@ -156,8 +160,9 @@ def compact(records: Sequence[FeedRecord]) -> list[FeedRecord]:
                 found[change.key] = record.revision, ItemChange(change.key, change.value, is_new)
     kept: dict[int, list[tuple[Space, ItemChange]]] = defaultdict(list)
     for space, found in last.items():
+        remembered = (undoable or {}).get(space, ())
         for revision, change in found.values():
-            if change.value is not None or not change.is_new:
+            if change.value is not None or not change.is_new or change.key in remembered:
                 kept[revision].append((space, change))
     return _merged(kept)
 

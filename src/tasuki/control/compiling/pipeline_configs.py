@@ -6,8 +6,8 @@ server.
 
 import contextlib
 import pickle
-from collections.abc import Mapping, Set
-from dataclasses import dataclass, field, replace
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
@@ -17,15 +17,13 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 
 from tasuki.control.compiling.request import read_request
-from tasuki.control.compiling.value_sets import DeclaredValueSets, follow_value_sets, lost_value_sets
+from tasuki.control.compiling.value_sets import DeclaredValueSets, follow_value_sets
 from tasuki.entries import Schema
-from tasuki.entries.edits import Mode
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.inputs.bounds import require_bounded
-from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, load_program, read_settings
+from tasuki.p4 import Settings, load_externs, load_profiles, load_program, read_settings
 from tasuki.p4.bmv2.annotations import with_entries_as_in
 from tasuki.p4.bmv2.renaming import follow_crcs
-from tasuki.p4.digests import digest_table
 from tasuki.p4runtime.p4info import tables_with_writable_entries
 from tasuki.p4runtime.pipeline import PipelineInfo, load_pipeline
 
@@ -82,7 +80,7 @@ def with_config(
         config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
     except DecodeError:
         raise InputError("The config is not a ForwardingPipelineConfig.") from None
-    present = _keys_in(body)
+    present = keys_in(body)
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
     program = _json_in(config.p4_device_config)
     if keep_entries:
@@ -90,7 +88,8 @@ def with_config(
         program = msgspec.Raw(with_entries_as_in(bytes(program), program_in(origin or body), sizes))
     keys["program"] = program
     p4info = text_format.MessageToString(config.p4info, as_one_line=True) or None
-    settings = _without_unratable_meters(_settings_in(present, program, p4info), program)
+    earlier = keys_in(origin) if origin and keep_entries else present
+    settings = without_unratable_meters(settings_in(earlier, program, p4info), program)
     if not keep_entries:
         settings = replace(settings, value_sets={})
     if settings != Settings():
@@ -101,14 +100,14 @@ def with_config(
         keys["cookie"] = config.cookie.cookie
     keys["keep_entries"] = keep_entries
     document = msgspec.json.encode(keys)
-    require_bounded(document, _keys_in(document))
+    require_bounded(document, keys_in(document))
     return document
 
 
 def with_settings(body: bytes, added: Settings) -> bytes | None:
     """Return a document that keeps the present entries and has more settings, or None if it has them."""
-    present = _keys_in(body)
-    settings = _settings_in(present, present["program"], _p4info_in(present))
+    present = keys_in(body)
+    settings = settings_in(present, present["program"], p4info_in(present))
     changed = {  # A set that is emptied stays named, or else it would keep its members.
         name: members
         for name, members in added.value_sets.items()
@@ -117,95 +116,20 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
     wanted = settings.overridden_by(replace(added, value_sets=changed))
     if wanted == settings:
         return None
-    presets = {key: raw for key, raw in _entries_in(present).items() if key == "register_entries"}
+    presets = {key: raw for key, raw in entries_in(present).items() if key == "register_entries"}
     entries = msgspec.structs.asdict(wanted.as_file()) | presets
     return msgspec.json.encode({**present, "entries": entries, "keep_entries": True})
 
 
-@dataclass(frozen=True, slots=True)
-class KeptSettings:
-    """A document with the settings that it keeps, if it lacked any, and the written value sets that go.
-
-    The `orphaned` sets go because the program no longer has them, and had members. `lost` says, of each
-    set that goes because its members would mean something else, why they would.
-    """
-
-    body: bytes | None
-    discarded: tuple[str, ...]
-    orphaned: tuple[str, ...]
-    lost: Mapping[str, str] = field(default_factory=dict)
+def with_owned_rows(body: bytes, file: bytes) -> bytes:
+    """Give a controller's document the rows of its file, if it would otherwise empty its owned tables."""
+    keys, rows = keys_in(body), entries_in(keys_in(file)).get("table_entries")
+    if rows is None or not msgspec.json.decode(keys.get("owned_tables", b"null")):
+        return body
+    return msgspec.json.encode({**keys, "entries": {**entries_in(keys), "table_entries": rows}})
 
 
-def keep_settings(
-    latest: bytes,
-    last_file: bytes,
-    body: bytes,
-    mode: Mode,
-    written_tables: Set[str],
-    stranded_by: bytes | None = None,
-) -> KeptSettings:
-    """Add to a document the settings that it lacks and keeps from the latest version.
-
-    A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
-    goes back to its own value sets and CRCs, since each change of those is a version.
-
-    With `stranded_by`, `latest` is the version that serves, and that document has followed it. A default edit
-    then looks at all its settings, and any other only at the value sets that the document lacks.
-    """
-    earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
-    entries = _entries_in(keys)
-    own = read_settings(msgspec.json.encode(entries))
-    present, before = (_settings_in(each, keys["program"], _p4info_in(keys)) for each in (earlier, file))
-    as_they_are, as_given = (
-        read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
-    )
-    written = Settings(
-        rated_meters=frozenset(
-            name for name in present.rated_meters if RATES_PREFIX + name in written_tables
-        ),
-        digests=frozenset(name for name in present.digests if digest_table(name) in written_tables),
-    )
-    if stranded_by and mode is not Mode.MERGE:
-        present, as_they_are = (_stranded(each, stranded_by) for each in (present, as_they_are))
-    if mode is not Mode.REPLACE and present.rated_meters - own.rated_meters - written.rated_meters:
-        present = written.overridden_by(_without_unratable_meters(present, keys["program"]))
-    unnamed_sets = {name: each for name, each in present.value_sets.items() if name not in own.value_sets}
-    kept = {
-        Mode.MERGE: written.overridden_by(present.kept_by_a_merge(before, own)),
-        Mode.KEEP: replace(present, value_sets=unnamed_sets),
-        Mode.REPLACE: Settings(),
-        Mode.UNDO: written,
-    }[mode]
-    value_sets = {**own.value_sets, **kept.value_sets}
-    changed = as_they_are.changed_since(as_given).value_sets
-    followed = {name: present.value_sets.get(name, members) for name, members in changed.items()}
-    discarded = tuple(sorted(name for name in followed if value_sets.get(name, []) != followed[name]))
-    gone = () if mode is Mode.REPLACE else (name for name in discarded if name not in present.value_sets)
-    at_stake = {
-        Mode.MERGE: {n: m for n, m in changed.items() if own.value_sets.get(n) == as_given.value_sets.get(n)},
-        Mode.KEEP: {n: m for n, m in as_they_are.value_sets.items() if n not in own.value_sets},
-    }.get(mode, {})
-    lost = lost_value_sets(at_stake, _declared(earlier), _declared(keys)) if at_stake else {}
-    orphaned = tuple(name for name in gone if not _declared(keys).has(name))
-    if stranded_by:  # The others were counted when they were stranded, or are with the later document.
-        stranded = _stranded(as_they_are, stranded_by).value_sets
-        discarded = tuple(name for name in discarded if name in stranded and name not in orphaned)
-    lacking = Settings(
-        rated_meters=kept.rated_meters - own.rated_meters,
-        digests=kept.digests - own.digests,
-        value_sets={name: each for name, each in kept.value_sets.items() if own.value_sets.get(name) != each},
-        crcs={name: crc for name, crc in kept.crcs.items() if name not in own.crcs},
-    )
-    if lacking == Settings():
-        return KeptSettings(None, discarded, orphaned, lost)
-    extended: dict[str, object] = dict(entries)
-    for key, added in msgspec.structs.asdict(lacking.as_file()).items():
-        extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
-    extended["value_set_entries"] = Settings(value_sets=value_sets).as_file().value_set_entries
-    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded, orphaned, lost)
-
-
-def _without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Settings:
+def without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Settings:
     """Stop naming the meters of an earlier version to which this program could not give rates."""
     named = frozenset[str]()
     for added in (settings.rated_meters, *({name} for name in sorted(settings.rated_meters))):
@@ -217,42 +141,29 @@ def _without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Setti
     return replace(settings, rated_meters=named)
 
 
-def _stranded(settings: Settings, by: bytes) -> Settings:
-    declared = load_externs(program_in(by))
-    return Settings(
-        rated_meters=settings.rated_meters.difference(declared.meters),
-        digests=settings.digests.difference(declared.digests),
-        value_sets={
-            name: each for name, each in settings.value_sets.items() if name not in declared.value_sets
-        },
-    )
-
-
-def _keys_in(body: bytes) -> dict[str, msgspec.Raw]:
+def keys_in(body: bytes) -> dict[str, msgspec.Raw]:
     return msgspec.json.decode(body, type=dict[str, msgspec.Raw])
 
 
-def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
+def entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
     return msgspec.json.decode(keys.get("entries", b"null"), type=dict[str, msgspec.Raw] | None) or {}
 
 
-def _p4info_in(keys: Mapping[str, msgspec.Raw]) -> str | None:
+def p4info_in(keys: Mapping[str, msgspec.Raw]) -> str | None:
     text: str | None = msgspec.json.decode(keys.get("p4info", b"null"), type=str | None)
     return text
 
 
-def _declared(keys: Mapping[str, msgspec.Raw]) -> DeclaredValueSets:
-    return DeclaredValueSets(bytes(keys["program"]), _p4info_in(keys))
+def declared_value_sets(keys: Mapping[str, msgspec.Raw]) -> DeclaredValueSets:
+    return DeclaredValueSets(bytes(keys["program"]), p4info_in(keys))
 
 
-def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw, p4info: str | None) -> Settings:
+def settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw, p4info: str | None) -> Settings:
     """Return the settings of a document that apply to a program, which need not be the document's own."""
-    settings = read_settings(msgspec.json.encode(_entries_in(keys)))
+    settings = read_settings(msgspec.json.encode(entries_in(keys)))
     if settings.crcs and bytes(program) != bytes(keys["program"]):
         settings = replace(settings, crcs=follow_crcs(settings.crcs, bytes(keys["program"]), bytes(program)))
-    if settings.value_sets and (bytes(program), p4info) != (
-        own := (bytes(keys["program"]), _p4info_in(keys))
-    ):
+    if settings.value_sets and (bytes(program), p4info) != (own := (bytes(keys["program"]), p4info_in(keys))):
         followed = follow_value_sets(
             settings.value_sets, DeclaredValueSets(*own), DeclaredValueSets(bytes(program), p4info)
         )

@@ -11,6 +11,7 @@ import structlog
 from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.control.pool.workers import Workers
+from tasuki.control.tenants.undoable import UndoableKeys
 from tasuki.entries import (
     Catalog,
 )
@@ -53,6 +54,7 @@ class Writing:
     ) -> None:
         self._writer, self._term, self._state = machine, term, state
         self._blobs, self._workers, self._send = blobs, workers, send
+        self._undoable = UndoableKeys(blobs, workers)
         self._answers: dict[int, asyncio.Future[tuple[int, ...]]] = {}
         self._tickets = itertools.count()
         self._woken = asyncio.Event()
@@ -152,7 +154,8 @@ class Writing:
 
     async def _compact(self, job: writer.Compact) -> None:
         try:
-            records = await self._workers.run(partial(compact, job.records), None)
+            undoable = await self._undoable.of(self._state(), job)
+            records = await self._workers.run(partial(compact, job.records, undoable), None)
         except TasukiError as error:
             log.warning("a log was not compacted", deployment=job.deployment, why=str(error))
             records = None
