@@ -45,3 +45,27 @@ def test_a_request_that_ends_every_leader_is_not_sent_for_ever(monkeypatch):
 
     with pytest.raises(UnavailableError):
         send(monkeypatch, answer)
+
+
+def lines_across_a_break(second_answer: list[bytes]) -> list[bytes]:
+    def broken_off():
+        yield b"head\none\ntw"
+        raise httpx.ReadError("killed")
+
+    answers = [broken_off(), iter(second_answer)]
+    transport = Transport(["http://127.0.0.1:1"], "token", None, patience_s=15)
+    transport.close()
+    transport._http = httpx.Client(
+        transport=httpx.MockTransport(lambda _: httpx.Response(200, content=answers.pop(0)))
+    )
+    return [line for some in transport.lines(HttpRequest("GET", "/v1/entries", 60)) for line in some]
+
+
+def test_a_listing_goes_on_where_the_last_leader_broke_it_off():
+    assert lines_across_a_break([b"head\no", b"ne\ntwo\n", b"three"]) == [b"head", b"one", b"two", b"three"]
+
+
+@pytest.mark.parametrize("changed", [b"head\n1st\ntwo\nthree", b"head\n"])
+def test_a_listing_never_joins_two_answers_that_differ(changed):
+    with pytest.raises(UnavailableError, match="has changed"):
+        lines_across_a_break([changed])

@@ -9,6 +9,7 @@ orchestrator whether it still leads. If it gets no confirmation, it asks the oth
 """
 
 import contextlib
+import hashlib
 import socket
 import ssl
 import threading
@@ -39,6 +40,7 @@ _WORKED_ON_S = 3.0
 Each does that once for a request, or one that ends every leader would be sent for ever.
 """
 _PIECE_BYTES = 1 << 20
+_MOST_BREAKS = 5
 _IDLE_CONNECTIONS = 20
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
 """Probes begin after two idle seconds, and four that go unanswered end the connection."""
@@ -125,14 +127,25 @@ class Transport:
     def lines(self, request: HttpRequest) -> Iterator[list[bytes]]:
         """As `send`, but yield the lines of a long answer as they come, many at a time."""
         rest = b""
-        try:
-            with contextlib.closing(self._success(replace(request, is_streamed=True))) as response:
-                for piece in response.iter_bytes():
-                    *whole, rest = (rest + piece).split(b"\n")
-                    yield whole
-        except httpx.TransportError as error:
-            raise errors.UnavailableError(f"{self._leader} broke its answer off: {error}.") from None
+        for piece in self._pieces(replace(request, is_streamed=True)):
+            *whole, rest = (rest + piece).split(b"\n")
+            yield whole
         yield [rest]
+
+    def _pieces(self, request: HttpRequest) -> Iterator[bytes]:
+        """Yield an answer's bytes. If it breaks off, go on with another that begins with the same bytes."""
+        given, given_bytes, breaks = hashlib.sha256(), 0, 0
+        while True:
+            try:
+                with contextlib.closing(self._success(request)) as response:
+                    for piece in _after(response.iter_bytes(), given_bytes, given.digest()):
+                        given.update(piece)
+                        given_bytes += len(piece)
+                        yield piece
+                return
+            except httpx.TransportError as error:
+                if (breaks := breaks + 1) > _MOST_BREAKS:
+                    raise errors.UnavailableError(f"{self._leader} broke its answer off: {error}.") from None
 
     def _success(self, request: HttpRequest) -> httpx.Response:
         if request.method != "GET" and not request.idempotency_key:
@@ -251,6 +264,18 @@ class Transport:
 
 def _doubt_about(request: HttpRequest) -> str:
     return "" if request.method == "GET" else " The request may yet have taken effect."
+
+
+def _after(pieces: Iterator[bytes], skipped_bytes: int, skipped_digest: bytes) -> Iterator[bytes]:
+    """Yield what follows the beginning of an answer, which must be the one that was read before."""
+    skipped, rest = hashlib.sha256(), b""
+    while skipped_bytes > 0 and (piece := next(pieces, None)) is not None:
+        skipped.update(piece[:skipped_bytes])
+        rest, skipped_bytes = piece[skipped_bytes:], skipped_bytes - len(piece)
+    if skipped.digest() != skipped_digest:
+        raise errors.UnavailableError("The answer broke off, and has changed since it began. Ask again.")
+    yield rest
+    yield from pieces
 
 
 def _in_pieces(body: bytes, on_progress: Callable[[int, int], object]) -> Iterator[bytes]:
