@@ -120,6 +120,7 @@ class Writer:
         most_history_bytes: int = MOST_HISTORY_BYTES,
     ) -> None:
         self._keys_in_use: Counter[str] = Counter()
+        self._in_use_since_s: dict[str, float] = {}
         self._deployments = {
             name: DeploymentWrites(name, each, self._keys_in_use) for name, each in log.load(stored).items()
         }
@@ -205,12 +206,13 @@ class Writer:
     def keeping_receipt(self, key: str) -> Iterator[None]:
         """Forget no receipt of this key, however long its request waits for a turn."""
         self._keys_in_use[key] += 1
+        self._in_use_since_s.setdefault(key, self._situation.now_s)
         try:
             yield
         finally:
             self._keys_in_use[key] -= 1
             if not self._keys_in_use[key]:
-                del self._keys_in_use[key]
+                del self._keys_in_use[key], self._in_use_since_s[key]
 
     def answer_of_a_predecessor(self, deployment: str, repeatable: Repeatable) -> WriteOutcome | None:
         """Find what a request wrote to a deleted deployment of the same name."""
@@ -220,9 +222,13 @@ class Writer:
                 return replace(earlier, is_a_predecessors=True)
         return None
 
-    def may_have_forgotten(self, deployment: str, age_s: float) -> bool:
-        """Say whether the receipt of a write that was first sent `age_s` ago may be gone."""
-        if not age_s or age_s + _AGE_MARGIN_S <= self._history_s:
+    def may_have_forgotten(self, deployment: str, key: str, age_s: float) -> bool:
+        """Say whether the receipt of a write that was first sent `age_s` ago may be gone.
+
+        The time that it has waited here does not count, since `keeping_receipt` has held the receipt.
+        """
+        waited_s = self._situation.now_s - self._in_use_since_s.get(key, self._situation.now_s)
+        if not age_s or age_s - waited_s + _AGE_MARGIN_S <= self._history_s:
             return False
         sent_s, versions = self._situation.now_s - age_s - _AGE_MARGIN_S, self._situation.state.versions
         known_s = (each.acknowledged_s for each in versions.values() if each.deployment == deployment)

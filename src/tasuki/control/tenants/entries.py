@@ -194,7 +194,7 @@ class LiveEntries:
             ports = await self._writing.wait(writes, live=earlier.revision, where_reachable=where_reachable)
             return replace(earlier, unreachable_ports=ports)
         earlier = self._writer.answer_of_a_predecessor(writes.id, repeatable)
-        if earlier is None and self._writer.may_have_forgotten(writes.id, age_s):
+        if earlier is None and self._writer.may_have_forgotten(writes.id, repeatable.key, age_s):
             raise UnavailableError(
                 f"This write was first sent {age_s:.0f} s ago, and whether it was made is no longer known. "
                 "It is not made again. Read the entries to find out."
