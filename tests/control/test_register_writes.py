@@ -50,6 +50,13 @@ async def test_a_register_that_a_batch_fills_again_and_again_is_filled_once(lead
     assert fills == [(0, register.size, "0"), (0, 1, "5")]
 
 
+async def test_no_packet_runs_between_the_pages_of_one_write(leader):
+    many = range(1 << 18)
+    await write(leader, (many, 1), (many[1:], 2))
+    spans = [(order.fills[0].start, order.fills[-1].stop) for order in leader.orders]
+    assert spans == [(0, many.stop), (1, many.stop)]
+
+
 async def test_a_token_that_ends_between_two_pieces_writes_no_more(leader):
     with pytest.raises(EndedTokenError):
         async with OpenCalls().lasting("token", lambda _: not leader.orders, lambda: leader.state):

@@ -312,8 +312,9 @@ async def write_register(
     Raises NotFoundError if no switch holds the register, ConflictError if a pause holds that form back, and
     OvertakenError if a later edit has replaced that form.
 
-    Packets wait while a switch writes, so long work is given to it in pieces. The owner skips the pieces of
-    a `request` that were written before, by whichever owner and for whichever leader.
+    Packets wait while a switch writes, so many writes are given to it in pieces. No write is divided, since
+    packets run between the pieces. The owner skips the pieces of a `request` that were written before, by
+    whichever owner and for whichever leader.
     """
     name = writes[0].name
     held, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
@@ -359,9 +360,9 @@ async def _write_slice(
             )
 
     filled, is_ready = 0, partial(_serves_yet, deployment, register)
-    for fill in _fills(register, writes):
-        piece.append(fill)
-        filled += (fill.stop - fill.start) * cell_words(register.width_bits) + _COST_OF_A_FILL
+    for fills in _fills(register, writes):
+        piece += fills
+        filled += (fills[-1].stop - fills[0].start) * cell_words(register.width_bits) + _COST_OF_A_FILL
         if filled >= _FILLED_IN_ONE_ORDER:
             await _ask_owner(leader, deployment, register, order, is_ready)
             piece, filled, pieces_done = [], 0, pieces_done + 1
@@ -384,8 +385,8 @@ def _serves_yet(deployment: Deployment, register: Register, state: State) -> boo
     return False
 
 
-def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:
-    """Yield the writes in parts of at most a page.
+def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[list[Fill]]:
+    """Yield each write, in parts of at most a page.
 
     Writes that a later write to every cell overwrites are skipped.
     """
@@ -395,8 +396,7 @@ def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill
             first_that_counts = position
     for write in writes[first_that_counts:]:
         cells = write.cells or range(register.size)
-        for start in range(cells.start, cells.stop, step):
-            yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")
+        yield [Fill(start, min(start + step, cells.stop), f"{write.value:x}") for start in cells[::step]]
 
 
 def _serving_in_a_pause(state: State, deployment: Deployment) -> dict[Slice, Register] | None:

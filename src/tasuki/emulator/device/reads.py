@@ -146,7 +146,7 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
 
 
 def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
-    """Sets ranges of cells. Clearing a range touches only the cells that hold something.
+    """Sets ranges of cells.
 
     If an index or a value does not fit, an edit has overtaken the write, and no cell is set.
     """
@@ -154,9 +154,7 @@ def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
     if any(stop > cells.size or value >> cells.width_bits for _, stop, value in numbers):
         raise ConflictError(f"The register has {cells.size} cells of {cells.width_bits} bits by now.")
     for start, stop, value in numbers:
-        is_clearing = not value and stop - start > 1
-        indexes = cells.nonzero(start, stop) if is_clearing else range(start, stop)
-        cells.apply(cells.records_for(indexes, value))
+        cells.fill(range(start, stop), value)
 
 
 def _sample(device: Device, order: externs.SampleOrder) -> list[SegmentRun]:

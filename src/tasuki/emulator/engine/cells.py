@@ -10,7 +10,9 @@ and however often it is done.
 import mmap
 import struct
 import weakref
+from array import array
 from collections.abc import Callable, Iterable, Iterator
+from itertools import compress
 
 import msgspec
 
@@ -192,9 +194,21 @@ class Cells:
         self.apply(bytes(records))
 
     def records_for(self, indexes: Iterable[int], value: int) -> bytes:
-        """Returns the records that give these cells one value."""
-        written = value.to_bytes(self.value_bytes, "little")
-        return b"".join([index.to_bytes(INDEX_BYTES, "little") + written for index in indexes])
+        """Returns the records that give these cells one value. No Python loop goes through the cells."""
+        packed = array("I", indexes).tobytes()
+        record = bytes(INDEX_BYTES) + value.to_bytes(self.value_bytes, "little")
+        records = bytearray(record) * (len(packed) // INDEX_BYTES)
+        for byte in range(INDEX_BYTES):
+            records[byte :: len(record)] = packed[byte::INDEX_BYTES]
+        return bytes(records)
+
+    def fill(self, indexes: range, value: int) -> None:
+        """Gives cells one value. Clearing several touches only those that were ever written."""
+        chosen: Iterable[int] = indexes
+        if not value and len(indexes) > 1:
+            written = range(self.next_written(indexes.start, indexes.stop).start, indexes.stop)
+            chosen = compress(written, self._cell_marks[written.start : written.stop].tobytes())
+        self.apply(self.records_for(chosen, value))
 
     def snapshot(self) -> bytes:
         """Returns the whole state. Any `Cells` that applies the snapshot becomes a copy of this one."""
