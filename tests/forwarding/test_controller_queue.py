@@ -103,9 +103,9 @@ def test_the_numbers_of_a_queue_from_before_a_restart_confirm_nothing():
 
 def test_a_digest_is_queued_once_until_it_is_taken_and_each_kind_is_confirmed_apart():
     queue = listened_to_by("a")
-    queue.put([*messages(1, 1, kind="gathered"), *messages(2, 3, kind="sent")], 0)
+    queue.put([*messages(1, 1, kind="gathered"), *messages(2, 3, kind="sent")], 0, merges=True)
     assert read(queue) == [1, 2, 3]
-    queue.put(messages(1, kind="gathered"), 0)
+    queue.put(messages(1, kind="gathered"), 0, merges=True)
     assert read(queue, confirmed={"sent": 2}, unusable=frozenset({3})) == [1, 1]
     assert queue.take_losses() == {DIGEST_CHANGED: 1}
 

@@ -215,11 +215,14 @@ class ControllerQueue:
         losses, self._losses = self._losses, Counter()
         return losses
 
-    def put(self, messages: Iterable[Message], now_s: float) -> dict[int, Message]:
-        """Return the new messages by number. A digest is left out if an equal one waits for all listeners."""
+    def put(self, messages: Iterable[Message], now_s: float, *, merges: bool = False) -> dict[int, Message]:
+        """Return the new messages by number.
+
+        If their config `merges` them, a digest is left out if an equal one waits for all listeners.
+        """
         untaken, added = max(cursor.next for cursor in self._cursors.values()), {}
         for message in messages:
-            if message.kind == PACKET_IN or self._latest_digests.get(message, 0) < untaken:
+            if not merges or self._latest_digests.get(message, 0) < untaken:
                 self._append(_Item(self._end, message, now_s))
                 added[self._end] = message
                 self._end += 1
@@ -301,7 +304,7 @@ class ControllerQueue:
         cursor.stream = None if reading.is_final else reading.stream
         for item in taken:
             if item.number in reading.unusable:
-                self._count(item, DIGEST_CHANGED)
+                self._count(item, UNREAD if item.message.kind == PACKET_IN else DIGEST_CHANGED)
             elif item.number <= reading.confirmed.get(position_key(self.name, item.message.kind), 0):
                 continue
             elif is_in_doubt and item.message.kind == PACKET_IN:

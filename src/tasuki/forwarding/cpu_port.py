@@ -9,7 +9,10 @@ from typing import NamedTuple
 
 MOST_PPS = 2000
 """The highest rate of one deployment's packet-ins, and of one controller's packet-outs."""
-MOST_IN_A_BURST = 1024
+LONGEST_DELAY_S = 20
+"""Longer than packets wait in the fabric for a silent switch, or for a rack that restarts."""
+MOST_IN_A_BURST = 1024 + LONGEST_DELAY_S * MOST_PPS
+"""A rack cannot see when a packet-in was sent, and those that the fabric has held up come all at once."""
 WAIT_FOR_A_LISTENER_S = 1.0
 """While no role listens, older packet-ins are given up. They would mislead a controller that came later."""
 
@@ -67,11 +70,10 @@ class PacketsIn:
 
 
 class RateLimit:
-    """The token bucket of one deployment's packet-ins. Once, it also admits what came in `backlog_s`."""
+    """The token bucket of one deployment's packet-ins."""
 
-    def __init__(self, backlog_s: float = 0.0) -> None:
+    def __init__(self) -> None:
         self._tokens, self._filled_s = 0.0, -math.inf
-        self._backlog = int(backlog_s * MOST_PPS)
 
     def admit(self, packets: int, now_s: float) -> int:
         """Say how many of them are within the rate."""
@@ -79,6 +81,4 @@ class RateLimit:
         self._filled_s = now_s
         admitted = min(packets, int(self._tokens))
         self._tokens -= admitted
-        of_the_backlog = min(packets - admitted, self._backlog)
-        self._backlog -= of_the_backlog
-        return admitted + of_the_backlog
+        return admitted

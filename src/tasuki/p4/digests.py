@@ -52,6 +52,11 @@ class DigestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_list_size: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)] = 0
     ack_timeout_ns: _Nanoseconds = 0
 
+    @property
+    def merges_repeats(self) -> bool:
+        """Whether an equal digest may be left out: it could be in the same list, or in the cache."""
+        return bool(self.ack_timeout_ns or (self.max_timeout_ns and self.max_list_size != 1))
+
 
 class DigestEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """An entry that turns a digest on.

@@ -2,8 +2,8 @@
 
 import itertools
 import math
-from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator
+from collections import defaultdict, deque
+from collections.abc import Container, Iterable, Iterator, Sized
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -156,14 +156,15 @@ class DigestLists:
 
     Duplicates of a message are suppressed from its arrival until its list is acknowledged, or the
     acknowledgement times out. A deployment's digests, of which there are `sharers`, share one limit on such
-    messages and one on gathered messages.
+    messages and one on gathered messages. Messages are sent in the order in which they were added.
     """
 
     def __init__(self, list_ids: Iterator[int]) -> None:
         self._list_ids = list_ids
         self.sharers = 1
         self.weight = 1  # of each message, since all are of one size
-        self._gathered: dict[Values, float] = {}  # with when each came
+        self._gathered: deque[tuple[float, Values]] = deque()  # with when each came
+        self._unsent: set[Values] = set()
         self._sent: dict[int, tuple[float, list[Values]]] = {}  # by list id, with when each was sent
         self._held_back: set[Values] = set()
 
@@ -171,9 +172,11 @@ class DigestLists:
         """Say whether it is to be sent, as it is unless it repeats another."""
         if values in self._held_back:
             self._expire(config, now_s)
-        if is_new := values not in self._held_back and values not in self._gathered:
-            self._gathered[values] = now_s
-        return is_new
+        if (values in self._held_back or values in self._unsent) and config.merges_repeats:
+            return False
+        self._gathered.append((now_s, values))
+        self._unsent.add(values)
+        return True
 
     def acknowledge(self, list_id: int) -> None:
         _, messages = self._sent.pop(list_id, (0, []))
@@ -187,7 +190,7 @@ class DigestLists:
         """Say when the next list is to be sent, unless more messages fill it sooner."""
         if len(self._gathered) >= _list_size(config) or self._fills_its_share(self._gathered):
             return -math.inf
-        return next(iter(self._gathered.values()), math.inf) + config.max_timeout_ns * _NANOSECOND_S
+        return self._gathered[0][0] + config.max_timeout_ns * _NANOSECOND_S if self._gathered else math.inf
 
     def take_due(
         self, config: p4.DigestConfig, now_s: float, *, at_once: bool = False
@@ -195,12 +198,9 @@ class DigestLists:
         """Yield each list that is to be sent now, with its id. `at_once` leaves nothing gathered."""
         while self._gathered and (at_once or self.due_s(config) <= now_s):
             self._expire(config, now_s)
-            list_id, messages = (
-                next(self._list_ids),
-                list(itertools.islice(self._gathered, _list_size(config))),
-            )
-            for values in messages:
-                del self._gathered[values]
+            list_id, count = next(self._list_ids), min(len(self._gathered), _list_size(config))
+            messages = [self._gathered.popleft()[1] for _ in range(count)]
+            self._unsent.difference_update(messages)
             self._sent[list_id] = now_s, messages
             self._held_back.update(messages)
             yield list_id, messages
@@ -213,7 +213,7 @@ class DigestLists:
                 return
             self.acknowledge(list_id)
 
-    def _fills_its_share(self, messages: Collection[Values]) -> bool:
+    def _fills_its_share(self, messages: Sized) -> bool:
         return len(messages) * self.weight * self.sharers >= _MOST_UNACKNOWLEDGED
 
 

@@ -280,9 +280,7 @@ def packet_out_fields(program: p4.Program, p4info: str | None) -> tuple[tuple[st
     They are stored and sent with routes, so a long name goes by its digest. With too many fields, no
     controller can send a packet, and this returns None.
     """
-    info = p4i.P4Info() if p4info is None else read_p4info(p4info)
-    if p4info is None:
-        _add_controller_headers(info, program)
+    info = derive_messages(program, None) if p4info is None else read_p4info(p4info)
     fields = {each.preamble.name: each.metadata for each in info.controller_packet_metadata}.get(
         PACKET_OUT, ()
     )
@@ -292,6 +290,15 @@ def packet_out_fields(program: p4.Program, p4info: str | None) -> tuple[tuple[st
         (digest(field.name.encode()) if len(field.name) > _LONGEST_KEPT_NAME else field.name, field.bitwidth)
         for field in fields
     )
+
+
+def derive_messages(program: p4.Program, externs: p4.ProgramExterns | None) -> p4i.P4Info:
+    """Describe only a program's controller headers, and its digests if `externs` are given."""
+    info = p4i.P4Info()
+    _add_controller_headers(info, program)
+    if externs:
+        _add_digests(info, program, externs)
+    return info
 
 
 def _add_controller_headers(info: p4i.P4Info, program: p4.Program) -> None:

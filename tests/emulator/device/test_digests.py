@@ -24,7 +24,7 @@ class Learner:
         segment = Segment(program)
         self._node, self._runner = node, segment.bind(segment.load_bank(entries))
         self.tables = DeviceTables(segments={"segment": HeldSegment(b"", None, segment)})
-        self.collector = DigestCollector(node)
+        self.collector = DigestCollector(node, merges=lambda *_: True)
         self.collector.follow(ROUTES, self.tables)
 
     def learn(self, count: int) -> None:

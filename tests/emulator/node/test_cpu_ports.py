@@ -16,6 +16,7 @@ from tasuki.forwarding.cpu_port import (
     PacketsIn,
     RateLimit,
 )
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.packets import record
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder, QueueOrder
 
@@ -40,14 +41,12 @@ def test_packet_ins_beyond_a_burst_are_counted():
     assert (counted, ports.queued()) == ([("app", OVER_RATE, 7)], {"app": MOST_IN_A_BURST})
 
 
-def test_packet_ins_that_waited_for_a_planned_restart_are_no_burst():
-    counted, packets = [], 3 * MOST_PPS
-    ports = CpuPorts(lambda *loss: counted.append(loss), lambda: None)
-    ports.inherit([])
-    ports.put_packets(PacketsIn("app", record(0, b"frame") * packets, packets))
-    assert (counted, ports.queued()) == ([], {"app": packets})
-    ports.put_packets(PacketsIn("app", record(0, b"frame") * 20 * packets, 20 * packets))
-    assert OVER_RATE in [reason for _, reason, _ in counted]
+@pytest.mark.parametrize("held_s", [1, 3, STALE_AFTER_S])
+def test_packet_ins_at_the_rate_are_all_admitted_however_the_fabric_has_held_them_up(held_s):
+    rate, tenth = RateLimit(), MOST_PPS // 10
+    sent_s = [number / 10 for number in range(600)]
+    for came_s in (max(each, 30 + held_s) if each >= 30 else each for each in sent_s):
+        assert rate.admit(tenth, came_s) == tenth
 
 
 def test_packet_ins_after_a_burst_are_admitted_at_the_rate():

@@ -41,6 +41,7 @@ from tasuki.p4 import (
 from tasuki.p4.limits import words
 from tasuki.p4.presets import as_given, write_presets
 from tasuki.p4.runtime import load_presets
+from tasuki.p4runtime.message_form import message_form
 from tasuki.p4runtime.p4info import packet_out_fields, register_signs
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
@@ -211,6 +212,7 @@ def compile_version(
         unused_registers=arrays.unused,
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
+        message_form=message_form(program, request.program, request.p4info),
         counter_epoch=job.inheritance.counter_epoch,
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,

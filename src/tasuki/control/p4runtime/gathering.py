@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -20,9 +20,9 @@ from tasuki.control.p4runtime.outbox import Response, StreamOutbox
 from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import Pace
 from tasuki.forwarding.controller_queue import ListenerBatch, Message, position_key
-from tasuki.p4runtime.digests import DigestInfo, DigestLists, Values, weight_of
+from tasuki.forwarding.cpu_port import Origin
+from tasuki.p4runtime.digests import DigestInfo, DigestLists, weight_of
 from tasuki.p4runtime.pipeline import PipelineInfo
-from tasuki.rollout import version_key
 
 MOST_DIGESTS_PER_S, MOST_LISTS_PER_S = 50_000, 4000
 _DIGESTS_FOR_A_FETCH = 250
@@ -48,13 +48,13 @@ class Fetched:
 class _Gathering:
     """The list that is being gathered for one digest.
 
-    `places` has the queue and the number of each message in it.
+    `places` has the queue and the number of each message in it, in order.
     """
 
     digest: DigestInfo
     lists: DigestLists
     pipeline: PipelineInfo
-    places: dict[Values, tuple[Fetched, int]] = field(default_factory=dict)
+    places: deque[tuple[Fetched, int]] = field(default_factory=deque)
 
 
 class Gatherer:
@@ -92,7 +92,7 @@ class Gatherer:
                 gathering, values = self._gatherings.get(message.kind), (message.widths, message.data)
                 if gathering and gathering.digest.layout == layout:
                     if gathering.lists.add(values, configs[message.kind], now_s):
-                        gathering.places[values] = fetched, number
+                        gathering.places.append((fetched, number))
                 else:
                     fetched.unusable.add(number)
                 fetched.through = number
@@ -135,8 +135,8 @@ class Gatherer:
         versions = [served.get(message.segment, message.origin.version) for message in messages]
         layouts = {}
         for version in set(versions):
-            if version_key(switch.found.id, version) in switch.leader.state.versions:
-                for digest in (await switch.config(version)).pipeline.digests.values():
+            if pipeline := await switch.pipeline_of(Origin(version=version)):
+                for digest in pipeline.digests.values():
                     layouts[version, digest.table] = digest.layout
         return [layouts.get((version, each.kind)) for version, each in zip(versions, messages, strict=True)]
 
@@ -154,7 +154,7 @@ class Gatherer:
         for table, gathering in list(self._gatherings.items()):
             is_off = table in tables and table not in configs
             if is_off or table not in digests or digests[table].layout != gathering.digest.layout:
-                for fetched, number in self._gatherings.pop(table).places.values():
+                for fetched, number in self._gatherings.pop(table).places:
                     fetched.unusable.add(number)
         self._follow_fresh_starts()
         for table in configs:
@@ -188,8 +188,8 @@ class Gatherer:
                 for start in range(0, len(messages), count):
                     gathering.digest.add_to(listed, messages[start : start + count])
                     await pace.step()
-                for values in messages:
-                    del gathering.places[values]
+                for _ in messages:
+                    gathering.places.popleft()
                 self._switch.translator(gathering.pipeline).to_strings(listed)
                 responses.append(Response(digest=listed))
             self._due_s = min(self._due_s, gathering.lists.due_s(config))
@@ -208,7 +208,7 @@ class Gatherer:
             for kind in fetched.kinds
         }
         for kind, gathering in self._gatherings.items():
-            for fetched, number in gathering.places.values():
+            for fetched, number in gathering.places:
                 if (fetched, kind) in positions:
                     positions[fetched, kind] = min(positions[fetched, kind], number - 1)
         return {position_key(fetched.queue, kind): number for (fetched, kind), number in positions.items()}

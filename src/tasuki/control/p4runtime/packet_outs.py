@@ -228,8 +228,9 @@ class PacketOuts:
     async def _send_once(self, numbers: list[int]) -> None:
         """Offer the packets, and again for as long as the endpoint answers that its entrance has changed."""
         while cpu_port := self._cpu_port():
-            entrance = self._entrance
-            header, frames, misfits = (await self._switch.pipeline_of(entrance.origin)).packet_out, {}, []
+            switch, entrance = self._switch, self._entrance
+            pipeline = await switch.pipeline_of(entrance.origin) or await switch.serving_pipeline()
+            header, frames, misfits = pipeline.packet_out, {}, []
             pace = Pace()
             for number in numbers:
                 await pace.step()

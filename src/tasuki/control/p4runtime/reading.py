@@ -4,14 +4,19 @@ Nodes send nothing by themselves. The next batch is fetched once the last is wri
 own pace, holds up no other role, and costs the leader one batch for each node. Each fetch also tells the node
 what the controller has confirmed. The leader never needs to remember anything: see
 `forwarding/controller_queue.py`. A queue that its node has handed to the store is read in the same way.
+
+Packet-ins may wait in several queues, since the CPU port can move and a rack can hand its queue to the store.
+They are merged by generation: none is passed on while a queue that answers may still have an older one.
 """
 
 import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Collection, Iterable
-from dataclasses import replace
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, replace
+from itertools import groupby
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -21,7 +26,8 @@ from tasuki.control.p4runtime.gathering import Fetched, Gatherer
 from tasuki.control.p4runtime.outbox import Response, StreamOutbox
 from tasuki.control.p4runtime.switch import PASSING_ERRORS, TenantSwitch
 from tasuki.control.pacing import Pace
-from tasuki.forwarding.controller_queue import PACKET_IN, ListenerBatch, QueueReading, position_key
+from tasuki.forwarding.controller_queue import PACKET_IN, ListenerBatch, Message, QueueReading, position_key
+from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4.program import DIGEST_PREFIX
 from tasuki.rollout import Generation, State
 
@@ -53,6 +59,18 @@ class QueueSource(NamedTuple):
         return await leader.fleet.read_queue(self.name, deployment, listeners, reading, wait_s)
 
 
+@dataclass(slots=True)
+class _Progress:
+    """How far a stream has read one source.
+
+    Its further packet-ins are of `generation` or later. All that it had at `emptied_s` has been passed on.
+    """
+
+    generation: int = 0
+    emptied_s: float = -math.inf
+    unanswered_since_s: float = math.inf
+
+
 def sources_with_messages(state: State, deployment: str) -> set[QueueSource]:
     tallies, stored = state.tallies.queues.get(deployment, {}), state.stored_queues_of(deployment)
     sources = {QueueSource(node, bool(tally.queued_packet_ins)) for node, tally in tallies.items()}
@@ -74,7 +92,7 @@ class QueueReader:
         # What a stream has fetched from a queue still holds once that queue has moved to the store.
         self._by_queue: LRUCache[str, Fetched] = LRUCache(_MOST_QUEUES)
         self._wanted: set[QueueSource] = set()
-        self._caught_up: set[QueueSource] = set()
+        self._progress = defaultdict[QueueSource, _Progress](_Progress)
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -115,36 +133,57 @@ class QueueReader:
         return nodes
 
     async def _follow(self, source: QueueSource, former: Collection[QueueSource]) -> None:
-        older = {each for each in self._wanted if each.stored_at < source.stored_at}
-        older.update(() if source in former or source.is_stored else former)
-        await self._wait_for([each for each in older if each.has_packet_ins == source.has_packet_ins])
-        wait_s = 0.0
+        if not source.has_packet_ins:
+            await self._wait_for_older_digests(source, former)
+        wait_s, progress = 0.0, self._progress[source]
         while True:
-            is_wanted = source in self._wanted
+            is_wanted, asked_s = source in self._wanted, time.monotonic()
+            progress.unanswered_since_s = min(progress.unanswered_since_s, asked_s)
             try:
                 batch = await self._ask(source, wait_s=wait_s)
-                await self._pass_on(source, batch)
+                progress.unanswered_since_s = math.inf
+                await (self._pass_on_packet_ins if source.has_packet_ins else self._gather)(source, batch)
             except PASSING_ERRORS:
                 batch = ListenerBatch("")
                 await asyncio.sleep(_AGAIN_AFTER_S)
             else:
                 if batch.is_last:
-                    self._caught_up.add(source)
+                    progress.emptied_s = asked_s
             if not is_wanted and batch.is_last and not batch.messages:
+                del self._progress[source]
                 return
             self._give_up_on(batch.overrun)
             is_owed_news = batch.must_confirm or not self._outbox.is_all_confirmed
-            wait_s = _AGAIN_AFTER_S if is_owed_news else _LONGEST_WAIT_S
+            is_awaited = source.has_packet_ins and sum(each.has_packet_ins for each in self._wanted) > 1
+            wait_s = _AGAIN_AFTER_S if is_owed_news or is_awaited else _LONGEST_WAIT_S
 
-    async def _wait_for(self, older: Collection[QueueSource]) -> None:
-        """Wait for stored queues, and for nodes that have left the routes. Their messages go first."""
+    async def _wait_for_older_digests(self, source: QueueSource, former: Collection[QueueSource]) -> None:
+        """Wait for stored queues, and for nodes that have left the routes. Their digests go first."""
+        older = {each for each in self._wanted if each.stored_at < source.stored_at}
+        older.update(() if source in former or source.is_stored else former)
         deadline_s = time.monotonic() + _WAIT_FOR_FORMER_NODES_S
-        while (
-            behind := self._wanted.intersection(older) - self._caught_up
-        ) and time.monotonic() < deadline_s:
-            if {each.name for each in behind} <= self._switch.leader.situation().observed.down.keys():
+        while time.monotonic() < deadline_s:
+            with_digests = (each for each in older & self._wanted if not each.has_packet_ins)
+            if not self._any_is_up(each for each in with_digests if self._progress[each].emptied_s < 0):
                 return
             await asyncio.sleep(_AGAIN_AFTER_S)
+
+    def _may_have_older_packet_ins(self, source: QueueSource, generation: int, fetched_s: float) -> bool:
+        """Say whether another source must go first. Within a generation, the earlier stored queue does."""
+        state, deployment = self._switch.leader.state, self._switch.found.id
+        earlier = (each for each in state.generations_of(deployment) if each.number < generation)
+        others = (self._nodes_of(earlier) | sources_with_messages(state, deployment)) - {source}
+        silent_s = time.monotonic() - _WAIT_FOR_FORMER_NODES_S
+
+        def goes_first(other: QueueSource) -> bool:
+            progress = self._progress[other]
+            is_older = (progress.generation, other.stored_at) < (generation, source.stored_at)
+            return is_older and progress.emptied_s < fetched_s and progress.unanswered_since_s > silent_s
+
+        return self._any_is_up(each for each in others if each.has_packet_ins and goes_first(each))
+
+    def _any_is_up(self, sources: Iterable[QueueSource]) -> bool:
+        return any(each.name not in self._switch.leader.situation().observed.down for each in sources)
 
     async def _ask(
         self, source: QueueSource, *, wait_s: float = 0.0, has_ended: bool = False
@@ -172,26 +211,34 @@ class QueueReader:
     def _from(self, queue: str) -> Fetched:
         return self._by_queue.setdefault(queue, Fetched(queue))
 
-    async def _pass_on(self, source: QueueSource, batch: ListenerBatch) -> None:
-        """A node's last batch may come beside the first from the store, and have the same messages."""
+    async def _gather(self, source: QueueSource, batch: ListenerBatch) -> None:
         fetched = self._fetched[source]
         async with fetched.turn:
-            batch = replace(
-                batch, messages=tuple(each for each in batch.messages if each[0] > fetched.through)
-            )
-            if not source.has_packet_ins:
-                await self.gatherer.take(fetched, batch)
-            elif batch.messages:
-                await self._deliver_packet_ins(fetched, batch)
+            await self.gatherer.take(fetched, replace(batch, messages=_new_to(fetched, batch.messages)))
 
-    async def _deliver_packet_ins(self, fetched: Fetched, batch: ListenerBatch) -> None:
-        origins = {message.origin for _, message in batch.messages}
-        pipelines = {origin: await self._switch.pipeline_of(origin) for origin in origins}
-        translators = {origin: self._switch.translator(each) for origin, each in pipelines.items()}
-        key, parts, pace = position_key(batch.queue, PACKET_IN), [], Pace()
-        for number, message in batch.messages:
-            packet = pipelines[message.origin].packet_in.to_packet_in(message.data)
-            translators[message.origin].to_strings(packet)
+    async def _pass_on_packet_ins(self, source: QueueSource, batch: ListenerBatch) -> None:
+        fetched, fetched_s = self._fetched[source], time.monotonic()
+        for origin, messages in groupby(batch.messages, key=lambda numbered: numbered[1].origin):
+            self._progress[source].generation = origin.generation
+            while self._may_have_older_packet_ins(source, origin.generation, fetched_s):  # noqa: ASYNC110
+                await asyncio.sleep(_AGAIN_AFTER_S)
+            async with fetched.turn:
+                if new := _new_to(fetched, messages):
+                    await self._deliver_packet_ins(fetched, origin, new)
+
+    async def _deliver_packet_ins(
+        self, fetched: Fetched, origin: Origin, messages: Sequence[tuple[int, Message]]
+    ) -> None:
+        """If no version says any more where their header ends, their node is told to count them."""
+        if (pipeline := await self._switch.pipeline_of(origin)) is None:
+            fetched.unusable.update(number for number, _ in messages)
+            fetched.through = messages[-1][0]
+            return
+        translator = self._switch.translator(pipeline)
+        key, parts, pace = position_key(fetched.queue, PACKET_IN), [], Pace()
+        for number, message in messages:
+            packet = pipeline.packet_in.to_packet_in(message.data)
+            translator.to_strings(packet)
             parts.append(([Response(packet=packet)], {key: number}))
             await pace.step()
         fetched.through = number
@@ -207,3 +254,8 @@ class QueueReader:
             gone = set(overrun) - controllers.arbiter.receivers().keys()
             with contextlib.suppress(*PASSING_ERRORS):
                 entries.note_listeners(self._switch.found.id, entries.listeners(self._switch.found.id) - gone)
+
+
+def _new_to(fetched: Fetched, messages: Iterable[tuple[int, Message]]) -> tuple[tuple[int, Message], ...]:
+    """A node's last batch may come beside the first from the store, and have the same messages."""
+    return tuple(each for each in messages if each[0] > fetched.through)

@@ -31,6 +31,7 @@ from tasuki.p4runtime.arbitration import Arbitration
 from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
+from tasuki.rollout.model.message_forms import version_that_reads
 from tasuki.split import tables_left_out
 from tasuki.system.timeouts import within
 from tasuki.wire.p4runtime import calls
@@ -216,17 +217,15 @@ class TenantSwitch:
         """Return the serving version's pipeline. Later versions make no digests, and age no rows."""
         return (await self.config(self.serving.version if self.serving else None)).pipeline
 
-    async def pipeline_of(self, origin: Origin) -> PipelineInfo:
-        """Return the pipeline of a generation, which may be newer or older than the serving version's."""
+    async def pipeline_of(self, origin: Origin) -> PipelineInfo | None:
+        """Return what reads the messages of a generation, however old. It is None if nothing can any more."""
         state = self.leader.state
         generations = state.generations.by_deployment.get(self.found.id, ())
         release = next(
             (state.release(each.release) for each in generations if each.number == origin.generation), None
         )
-        version = release.version if release else origin.version
-        if version_key(self.found.id, version) not in state.versions:
-            version = (self.serving or state.target(self.deployment)).version
-        return (await self.config(version)).pipeline
+        version = version_that_reads(state, self.found.id, release.version if release else origin.version)
+        return None if version is None else (await self.config(version)).pipeline
 
     async def look(self, pick: Callable[[ContentsView], Found]) -> Found:
         """Read the entries that packets meet. The tenant's read rate must not delay or end its stream."""

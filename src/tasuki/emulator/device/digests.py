@@ -5,7 +5,7 @@ The rings are polled, so that a packet which makes a digest never has to wake Py
 
 import asyncio
 import time
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from typing import NamedTuple
 
 from tasuki.emulator.device.tables import DeviceTables
@@ -32,8 +32,10 @@ class _DigestSource(NamedTuple):
 
 
 class DigestCollector:
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    """`merges` says of a segment and a digest's table whether repeats may be left out."""
+
+    def __init__(self, node: Node, merges: Callable[[str, str], bool]) -> None:
+        self._node, self._merges = node, merges
         self._sources: dict[str, _DigestSource] = {}  # by segment
         self._next_poll: asyncio.TimerHandle | None = None
 
@@ -80,9 +82,11 @@ class DigestCollector:
                 emptied = {table: ring.empty(most=most) for table, ring in rings.items()}
             busiest = max(busiest, sum(len(records) for records, _ in emptied.values()))
             for table, (records, overwritten) in emptied.items():
-                widths = rings[table].widths
-                messages = (Message(table, origin, each, segment, widths) for each in dict.fromkeys(records))
-                self._node.cpu_ports.put(deployment, messages, lost={DIGEST_OVER_RATE: overwritten})
+                widths, merges = rings[table].widths, self._merges(segment, table)
+                kept = dict.fromkeys(records) if merges else records
+                messages = (Message(table, origin, each, segment, widths) for each in kept)
+                lost = {DIGEST_OVER_RATE: overwritten}
+                self._node.cpu_ports.put(deployment, messages, lost=lost, merges=merges)
         return busiest
 
 

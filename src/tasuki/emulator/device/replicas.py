@@ -42,6 +42,12 @@ class Replicas:
             self._replicas[binding] = segment.replica(bank, self._node.exclusive, binding.counter_epoch)
         return self._replicas[binding]
 
+    def merges_digests(self, segment: str, table: str) -> bool:
+        """Say whether a digest is on, and every version that runs a segment lets its repeats be left out."""
+        own = (each for binding, each in self._replicas.items() if binding.segment == segment)
+        configs = [each.digest_configs[table] for each in own if table in each.digest_configs]
+        return bool(configs) and all(config.merges_repeats for config in configs)
+
     def keep_only(self, routes: Iterable[NodeRoutes]) -> None:
         """Forget the replicas that none of these generations runs."""
         in_use = {binding for each in routes for binding in each.bindings.values()}

@@ -101,7 +101,7 @@ class Device:
         )
         self.replicas = Replicas(self.node)
         self._link_rates = LinkRates(self.node.sent_bytes, self.reporter.packets_passed)
-        self._digests = DigestCollector(self.node)
+        self._digests = DigestCollector(self.node, self.replicas.merges_digests)
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = loader
         self._compiler = BackgroundCompiler(loader)

@@ -25,7 +25,9 @@ from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.entries import ItemChange, ItemKind, items
 from tasuki.errors import InputError
 from tasuki.forwarding.feeds import FeedRecord
-from tasuki.p4 import Call, Masked, Range, cell_in, state_id
+from tasuki.p4 import Call, DigestConfig, Masked, Range, cell_in, state_id
+from tasuki.p4.digests import digest_config_in
+from tasuki.p4.program import DIGEST_PREFIX
 
 Exclusive = Callable[[], AbstractContextManager[object]]
 """Keeps packets out for as long as it is entered."""
@@ -58,6 +60,8 @@ class Bank:
     cells: Mapping[str, Sequence[int]]
     presets: Mapping[str, Mapping[int, bytes]]
     bucket_cells: Mapping[str, Mapping[int, int]]
+    digest_configs: Mapping[str, DigestConfig]
+    """Of the digests that it turns on, by table."""
 
 
 class _Runner(Protocol):
@@ -79,6 +83,8 @@ class Replica:
         """A replica that `takes_writes` reserves gigabytes of address space for its selectors' calls."""
         self.bank = bank
         self.through = self.floor = 0
+        self.digest_configs = dict(bank.digest_configs)
+        """Of the digests that are on after all writes, by table."""
         forgetful = {each.name for each in formats if each.counts_only_hits}
         self.counters = {
             name: RowCounters(cells, remembers=name not in forgetful) for name, cells in bank.cells.items()
@@ -111,6 +117,7 @@ class Replica:
         runner.machine.set_revisions(self.floor, self.through, runner.stamp)
 
     def clear(self) -> None:
+        self.digest_configs = dict(self.bank.digest_configs)
         for name in self._written:
             self._begin_table(name)
         if self._call_lists:
@@ -125,6 +132,8 @@ class Replica:
             if space.name not in self._written:
                 self._begin_table(space.name)
             form, done = self._formats[space.name][1], 0
+            if space.kind is ItemKind.ROW and form.name.startswith(DIGEST_PREFIX):
+                self._note_digest_config(form.name, items.decode_changes(encoded))
             if space.kind is ItemKind.ROW and form.name not in self._written_bucket_cells:
                 slots = self.counters[form.name].slots if form.has_counter else None
                 for words, count in self._packers[form.name].changes(encoded, slots):
@@ -135,6 +144,13 @@ class Replica:
             if done < items.count_and_start(encoded)[0]:
                 rest = items.decode_changes(encoded)[done:]
                 yield from self._apply_one_by_one(form, space.kind, record.revision, rest)
+
+    def _note_digest_config(self, table: str, changes: Sequence[ItemChange]) -> None:
+        for change in changes:
+            if change.value and (config := digest_config_in(items.calls_in(change.value))):
+                self.digest_configs[table] = config
+            else:
+                self.digest_configs.pop(table, None)
 
     def _apply_one_by_one(
         self, form: RowFormat, kind: ItemKind, revision: int, changes: Sequence[ItemChange]

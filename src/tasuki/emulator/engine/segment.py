@@ -4,7 +4,7 @@ import contextlib
 import random
 from array import array
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from mmap import mmap
 from typing import NamedTuple
 
@@ -35,7 +35,9 @@ from tasuki.p4 import (
     Program,
     is_added,
 )
+from tasuki.p4.digests import DigestConfig, digest_config_in
 from tasuki.p4.metering.rates import cells_by_row
+from tasuki.p4.program import DIGEST_PREFIX
 from tasuki.p4runtime.hits import Hits
 from tasuki.system.program_clock import PROGRAM_CLOCK
 
@@ -115,10 +117,12 @@ class BankImage:
     cells: Mapping[str, "array[int]"]
     presets: Mapping[str, Mapping[int, bytes]]
     bucket_cells: Mapping[str, Mapping[int, int]]
+    digest_configs: Mapping[str, DigestConfig] = field(default_factory=dict)
 
     def bank_in(self, words: mmap, used_words: int) -> Bank:
         """Return the bank, given the `room_to_wrap` that its words have been put in."""
-        return Bank(words, used_words, self.ranks, self.cells, self.presets, self.bucket_cells)
+        tables = self.ranks, self.cells, self.presets, self.bucket_cells, self.digest_configs
+        return Bank(words, used_words, *tables)
 
 
 class Compiler:
@@ -139,7 +143,14 @@ def image_of_bank(program: Program, formats: tuple[RowFormat, ...], entries: Ent
     presets = {name: presets_of(values) for name, values in entries.presets.items()}
     rates = (name for name in program.tables() if name.startswith(RATES_PREFIX))
     bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
-    return BankImage(*lay_out(formats, program.tables(), entries), presets, bucket_cells)
+    digest_configs = {
+        name: config
+        for name in program.tables()
+        if name.startswith(DIGEST_PREFIX)
+        for row in entries.of(name).rows
+        if (config := digest_config_in(row.calls))
+    }
+    return BankImage(*lay_out(formats, program.tables(), entries), presets, bucket_cells, digest_configs)
 
 
 class RunningSegment:

@@ -33,8 +33,6 @@ from tasuki.wire.p4runtime.externs import NumberedPacketsOrder, QueueOrder
 
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
 
-_LONGEST_RESTART_S = 20.0
-
 
 class Bequest(NamedTuple):
     """A queue that an endpoint leaves to its next process."""
@@ -135,8 +133,7 @@ class CpuPorts:
         ]
 
     def inherit(self, bequests: Iterable[Bequest]) -> None:
-        """Go on after a planned restart. The packet-ins that waited for it now come all at once."""
-        self._rates = defaultdict(lambda: RateLimit(backlog_s=_LONGEST_RESTART_S))
+        """Go on after a planned restart."""
         for deployment, saved, is_sealed in bequests:
             queue = ControllerQueue.load(saved, time.monotonic())
             if is_sealed:
@@ -182,10 +179,12 @@ class CpuPorts:
         messages = [Message(PACKET_IN, packets.origin, bytes(frame)) for _, (_, frame) in frames]
         self.put(packets.deployment, messages, lost={OVER_RATE: packets.count - within_rate})
 
-    def put(self, deployment: str, messages: Iterable[Message], *, lost: Mapping[str, int]) -> None:
-        """`lost` has, by reason, the messages that never got as far as the queue."""
+    def put(
+        self, deployment: str, messages: Iterable[Message], *, lost: Mapping[str, int], merges: bool = False
+    ) -> None:
+        """`lost` has, by reason, the messages that never got as far as the queue. `merges` is the queue's."""
         queue = self._queues[deployment]
-        added = queue.put(messages, time.monotonic())
+        added = queue.put(messages, time.monotonic(), merges=merges)
         if self._log:
             self._log.note_messages(deployment, queue.name, added)
         self._book(deployment, {**lost, **queue.take_losses()})

@@ -32,6 +32,7 @@ from tasuki.rollout.model.inheritance import (
     InheritanceChangedError,
     require_inheritance,
 )
+from tasuki.rollout.model.message_forms import count_earlier_of_form
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.view.misfits import conflicts_of_edit
@@ -198,6 +199,8 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         disputed=edit.entries.disputed,
         is_cosmetic=is_cosmetic,
         guard=edit.guard,
+        message_form=build.message_form,
+        earlier_of_its_form=count_earlier_of_form(state, edit.deployment, edit.version, build.message_form),
     )
     if edit.rejects:
         undone = version_key(edit.deployment, follows)

@@ -91,6 +91,9 @@ class Version:
     guard: GuardRecord | None = None
     is_cosmetic: bool = False
     """Whether its document differs from the last one's only in what no switch gets, such as a comment."""
+    message_form: str = ""
+    earlier_of_its_form: int = 0
+    """How many of the versions just before it have its build's `message_form`: see `message_forms.py`."""
 
     @property
     def submitted(self) -> str:
@@ -185,6 +188,8 @@ class Build:
     unused_presets: str = ""
     packet_out_fields: tuple[tuple[str, int], ...] | None = None
     """The names and widths in the header of a controller's packets, if it has a CPU port."""
+    message_form: str = ""
+    """A hash of how its packet-ins and digests are read. It is "" if that was not recorded."""
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """The sizes of its counters that have an index."""

@@ -9,6 +9,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 from tasuki.rollout.model.deployment_records import Deployment, Version
+from tasuki.rollout.model.message_forms import versions_for_waiting_messages
 from tasuki.rollout.model.state import State, version_key
 
 MOST_FORGOTTEN_SET_ASIDES = 100
@@ -25,6 +26,7 @@ def forget_versions(state: State, deployment: Deployment) -> None:
     earlier, kept = None, _kept(state, deployment.id)
     most, substantial = deployment.kept_versions, [each for each in kept if not each.is_cosmetic]
     staying = in_use.union(version.number for version in (*kept[-most:], *substantial[-most:]))
+    staying |= versions_for_waiting_messages(state, deployment.id)
     for version in kept:
         if version.number in staying:
             earlier = version
