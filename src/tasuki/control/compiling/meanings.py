@@ -101,7 +101,12 @@ def _recodings(
         shown, bits = shown_register_holder(name), (old.register_bits[name], new.register_bits[name])
         for holder in (*[shown] * (shown in before.values and shown in after.values), register_holder(name)):
             if recoding := recoding_between(
-                before, after, (holder, holder), bits, keeps_unknown_members=keeps_unknown_members
+                before,
+                after,
+                (holder, holder),
+                bits,
+                keeps_unknown_members=keeps_unknown_members,
+                is_written=True,
             ):
                 yield name, recoding
 

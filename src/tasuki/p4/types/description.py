@@ -49,6 +49,17 @@ class UnnamedMembers(Record, frozen=True):
     by_site: tuple[tuple[str, tuple[str, ...]], ...] = ()
 
 
+class NamedConstants(Record, frozen=True):
+    """The numbers of the `const`s that a holder meets, by a digest of each site: see `constants.py`.
+
+    p4c's JSON does not show whether a `const` is a member of an enum. The holder's enums `are_listed` if the
+    source or a P4Info gives their names. Two versions that both list them are compared by those.
+    """
+
+    by_site: tuple[tuple[str, tuple[str, ...]], ...]
+    are_listed: bool = False
+
+
 class ValueType(Record, frozen=True, omit_defaults=True):
     """The type of a key, a parameter, a cell, a value set's field or an array's index.
 
@@ -63,6 +74,7 @@ class ValueType(Record, frozen=True, omit_defaults=True):
     constants: str = ""
     bits: int = 0
     unnamed: UnnamedMembers | None = None
+    named_constants: NamedConstants | None = None
 
 
 PLAIN_NUMBER = ValueType()
@@ -93,7 +105,8 @@ class Types(Record, frozen=True, omit_defaults=True):
             h: (v.sign, v.enums, v.is_proven, v.bits) for h, v in self.values.items() if v.enums or v.bits
         }
         unnamed = {holder: each.unnamed for holder, each in self.values.items() if each.unnamed}
-        parts = typed, self.enums, self.units, self.counted_tables, unnamed
+        named = {holder: each.named_constants for holder, each in self.values.items() if each.named_constants}
+        parts = typed, self.enums, self.units, self.counted_tables, unnamed, named
         return digest(msgspec.json.encode(parts, order="sorted"))[:16]
 
 

@@ -20,6 +20,7 @@ from tasuki.p4.bmv2.unnamed import name_direct_counters
 from tasuki.p4.faults import ErrorContext, decode
 from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.p4.program import CORE_ERRORS
+from tasuki.p4.types.constants import named_constants
 from tasuki.p4.types.description import (
     ENUM_BITS,
     ERROR,
@@ -34,6 +35,7 @@ from tasuki.p4.types.description import (
     ValueType,
 )
 from tasuki.p4.types.shape import ConditionalShape, EntryShape, ProgramShape, Statement
+from tasuki.p4.types.sites import by_site
 from tasuki.p4.types.uses import TypeGroup, Uses, digits_of, number_in
 from tasuki.values.digests import digest
 
@@ -72,13 +74,22 @@ def describe(program: bytes, declared: Declarations) -> Types:
         group, bits, own_type = uses.group(place), uses.bits.get(place, 0), by_holder.get(holder)
         value = types.of(group, bits, own_type)
         is_plain_enum = value.is_proven and not enums[value.enums[0]].has_values
-        if own_type in (SIGNED, UNSIGNED) or is_plain_enum or not (group.members or group.sites):
+        if (
+            own_type in (SIGNED, UNSIGNED)
+            or is_plain_enum
+            or not (group.members or group.sites or group.const_uses)
+        ):
             return value
         is_in_a_table = holder.startswith(("key ", "parameter "))
         own = [listed[name] for name in value.enums if name in listed]
-        if declared.has_enums_of_tables and is_in_a_table and not (own or group.members):
+        is_in_the_p4info = declared.has_enums_of_tables and is_in_a_table
+        if is_in_the_p4info and not (own or group.members):
             return value
-        return replace(value, unnamed=_unnamed_members(group, bits, own))
+        if is_in_a_table or holder.startswith("register "):
+            are_listed = is_in_the_p4info or own_type in listed
+            value = replace(value, named_constants=named_constants(uses, holder, are_listed=are_listed))
+        has_members = group.members or group.sites
+        return replace(value, unnamed=_unnamed_members(group, bits, own)) if has_members else value
 
     for holder in uses.holders:
         value = type_at(holder, holder)
@@ -162,11 +173,7 @@ def _unnamed_members(group: TypeGroup, bits: int, listed: Sequence[Enum]) -> Unn
     assigned = {digits for each in by_action.values() for digits in each}
     assigned = assigned or {f"{number % (1 << bits):x}" for _, number in group.sites}
     is_listed = any(assigned.issubset(each.members.values()) for each in listed)
-    by_site = defaultdict[str, set[str]](set)
-    for site, number in group.sites:
-        by_site[digest(site.encode())[:8]].add(f"{number % (1 << bits):x}")
-    sites = tuple((site, tuple(sorted(each))) for site, each in sorted(by_site.items()))
-    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16], is_listed, sites)
+    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16], is_listed, by_site(group.sites, bits))
 
 
 def _sign(group: TypeGroup) -> Sign:

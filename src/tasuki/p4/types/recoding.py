@@ -7,6 +7,7 @@
 | an enum in both versions | follows its member's name, and is lost if that member is gone |
 | perhaps an enum | is lost if it would have to change, or be lost, under any enum that it may be |
 | perhaps given members that have no names | is lost if it is one of them, and the same code now has others |
+| given its meaning by `const`s | is lost if it was written, and is the old or new value of one that changes |
 | an enum without values in only one version | is lost |
 | signed in either version | keeps its value, and is lost if the new type lacks that value |
 | perhaps signed, and of another width | is lost if it has the narrower type's top bit, or a higher one |
@@ -21,7 +22,8 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from tasuki.p4.types.description import ERROR, Enum, Types, UnnamedMembers, ValueType
+from tasuki.p4.types.description import ERROR, Enum, NamedConstants, Types, UnnamedMembers, ValueType
+from tasuki.p4.types.sites import changed_numbers
 from tasuki.values.digests import digest
 from tasuki.values.records import Record
 
@@ -108,11 +110,13 @@ def recoding_between(
     bits: tuple[int, int],
     *,
     keeps_unknown_members: bool = False,
+    is_written: bool = False,
 ) -> Recoding | None:
     """Return None if every number that fits both widths stays as it is.
 
     A version that serves beside a later one `keeps_unknown_members` of the later one, under their numbers,
-    unless it uses those for other members.
+    unless it uses those for other members. A number `is_written` unless it comes from a file, which the edit
+    brings along with its `const`s.
     """
     if not (old.is_described and new.is_described):
         return None
@@ -122,6 +126,8 @@ def recoding_between(
         members = _of_members(old, new, before, after, keeps_unknown_members)
     if members == _UNCHANGED and before.unnamed and after.unnamed:
         members = _of_unnamed_members(before.unnamed, after.unnamed)
+    if members == _UNCHANGED and is_written and before.named_constants and after.named_constants:
+        members = _of_named_constants(before.named_constants, after.named_constants)
     if (signs := _signs(before, after, bits)) is None:
         return None if members == _UNCHANGED else members
     return replace(members, bits=bits, signs=signs)
@@ -182,10 +188,7 @@ def _of_members(old: Types, new: Types, before: ValueType, after: ValueType, kee
 
 
 def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recoding:
-    """Assignments may be added or removed, and reordered under an enum whose quotes are the same.
-
-    A site may gain or lose numbers, but not both.
-    """
+    """Assignments may be added or removed, and reordered under an enum whose quotes are the same."""
     old, new = dict(before.by_action), dict(after.by_action)
 
     def agrees(action: str) -> bool:
@@ -196,16 +199,23 @@ def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recodi
 
     if before.is_listed and after.is_listed:
         return _UNCHANGED
-    changed = [] if all(map(agrees, old.keys() & new.keys())) else [*old.values(), *new.values()]
-    new_sites = dict(after.by_site)
-    for site, one in before.by_site:
-        if (other := new_sites.get(site)) and not ({*one} <= {*other} or {*other} <= {*one}):
-            changed += (one, other)
-    if not changed:
+    changed = set(changed_numbers(before.by_site, after.by_site))
+    if not all(map(agrees, old.keys() & new.keys())):
+        changed.update(*old.values(), *new.values())
+    return _in_doubt(changed, (before.by_action, before.by_site))
+
+
+def _of_named_constants(before: NamedConstants, after: NamedConstants) -> Recoding:
+    if before.are_listed and after.are_listed:
         return _UNCHANGED
-    lost = tuple((number, "") for number in sorted({int(digits, 16) for each in changed for digits in each}))
-    origin = digest(repr((before.by_action, before.by_site)).encode())[:16]
-    return Recoding(lost=lost, for_doubt=True, origin=origin)
+    return _in_doubt(set(changed_numbers(before.by_site, after.by_site)), before.by_site)
+
+
+def _in_doubt(numbers: set[str], old_members: object) -> Recoding:
+    if not numbers:
+        return _UNCHANGED
+    lost = tuple((number, "") for number in sorted(int(digits, 16) for digits in numbers))
+    return Recoding(lost=lost, for_doubt=True, origin=digest(repr(old_members).encode())[:16])
 
 
 def _is_numbered_by_p4c(value: ValueType, types: Types) -> bool:

@@ -6,18 +6,42 @@ line has moved. So if a site has another number after an edit, its member may ha
 
 import re
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterable, Iterator
 
 import msgspec
 
 from tasuki.p4.types.shape import ProgramShape
+from tasuki.values.digests import digest
+
+NumbersBySite = tuple[tuple[str, tuple[str, ...]], ...]
+"""Numbers in hexadecimal, by a digest of their site."""
 
 _DOTTED_NAME = re.compile(r"(?<![\w.\]])[A-Za-z_]\w*\.(\w+)\b(?![.(\[])")
+_BARE_NAME = re.compile(r"(?<![\w.])[A-Za-z_]\w*(?![\w.(\[<])")
+
+
+def may_name_a_const(quote: str) -> bool:
+    return _BARE_NAME.search(quote) is not None
 
 
 def may_name_a_member(quote: str, fields: Container[str]) -> bool:
     """p4c quotes only the first line of a statement, and the rest may have anything."""
     return quote.endswith(" ...") or any(name not in fields for name in _DOTTED_NAME.findall(quote))
+
+
+def by_site(constants: Iterable[tuple[str, int]], bits: int) -> NumbersBySite:
+    found = defaultdict[str, set[str]](set)
+    for site, number in constants:
+        found[digest(site.encode())[:8]].add(f"{number % (1 << bits):x}")
+    return tuple((site, tuple(sorted(each))) for site, each in sorted(found.items()))
+
+
+def changed_numbers(before: NumbersBySite, after: NumbersBySite) -> Iterator[str]:
+    """Yield the old and the new numbers of each site that has both gained and lost some."""
+    new_sites = dict(after)
+    for site, one in before:
+        if (other := new_sites.get(site)) and not ({*one} <= {*other} or {*other} <= {*one}):
+            yield from (*one, *other)
 
 
 def guards_of_statements(raw: ProgramShape) -> dict[int, str]:

@@ -58,7 +58,9 @@ def with_declared_types(program: bytes, printed: str) -> bytes:
 
 
 def _seems_to_have_members(program: bytes) -> bool:
-    return any(each.unnamed for each in describe(program, Declarations()).values.values())
+    return any(
+        each.unnamed or each.named_constants for each in describe(program, Declarations()).values.values()
+    )
 
 
 class _SourceReader:

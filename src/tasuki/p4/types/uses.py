@@ -35,7 +35,7 @@ from tasuki.p4.types.shape import (
     Statement,
     TableShape,
 )
-from tasuki.p4.types.sites import guards_of_statements, may_name_a_member
+from tasuki.p4.types.sites import guards_of_statements, may_name_a_const, may_name_a_member
 
 _Place = str | tuple[str, str]
 """A holder, or a header and its field."""
@@ -45,6 +45,7 @@ _COPIES = {"assign": (0, 1), "set": (0, 1), "register_read": (0, 1), "register_w
 """For each primitive that copies a value, the positions of its target and its source."""
 _INDEXES = {"register_read": (1, 2), "register_write": (0, 1), "count": (0, 1), "execute_meter": (0, 1)}
 """For each primitive that uses an array, the positions of the array and of the index."""
+_ARITHMETIC = frozenset(("+", "-", "*"))
 _COMPUTING = ("modify_field_with_hash_based_offset", "modify_field_rng_uniform")
 _OF_ONE_TYPE = frozenset(("+", "-", "*", "&", "|", "^", "<", ">", "<=", ">="))
 _QUOTED_CONSTANT = re.compile(
@@ -69,6 +70,14 @@ class MemberUse(NamedTuple):
     declared_at: tuple[int, int, str]
 
 
+class ConstUse(NamedTuple):
+    """A `const` that is assigned to a place, or else compared with it."""
+
+    site: str
+    number: int
+    is_assigned: bool
+
+
 @dataclass(slots=True, eq=False)
 class TypeGroup:
     """Places of one type, and what is known of that type. Their `constants` are in the program's order."""
@@ -78,12 +87,16 @@ class TypeGroup:
     members: list[MemberUse] = field(default_factory=list)
     sites: list[tuple[str, int]] = field(default_factory=list)
     """The constants that may be members of an enum with values, each with its site."""
+    const_uses: list[ConstUse] = field(default_factory=list)
     signs: set[Sign] = field(default_factory=set)
     names: set[str] = field(default_factory=set)
     """The names by which a declaration or a quote of the source calls the type."""
     is_a_number: bool = False
     """Whether it is used as no enum without values could be."""
     meets_a_literal: bool = False
+    is_a_quantity: bool = False
+    """Whether it is computed with, or is standard metadata, whose numbers the architecture defines."""
+    is_in_a_header: bool = False
 
 
 class Uses:
@@ -103,7 +116,11 @@ class Uses:
         self._headers = {each.name: (each, layouts.get(each.header_type, {})) for each in raw.headers}
         self._fields = {name.rpartition(".")[2] for each in layouts.values() for name in each}
         self._is_from_p4c = "p4c" in raw.meta.compiler
-        self._site, self._ordinal = "", 0
+        self._site, self._ordinal, self._is_of_consts = "", 0, False
+        self.sources = defaultdict[_Place, set[_Place]](set)
+        """For each place, the places that are copied to it."""
+        self.from_packets: set[_Place] = set()
+        """The fields of headers, and the places that get the value of an expression."""
         self._casts: dict[_Place, _Place] = {}
         self._constant_indexes: dict[str, TypeGroup] = {}
         self.cast_to_index = defaultdict[str, list[_Place]](list)
@@ -150,6 +167,9 @@ class Uses:
                 group.signs.add("signed" if declared.signed else "unsigned")
                 is_standard = header.name == STANDARD_METADATA and place != _PARSER_ERROR
                 group.is_a_number = bool(declared.signed) or is_standard or not header.metadata
+                group.is_a_quantity, group.is_in_a_header = is_standard, not header.metadata
+                if group.is_in_a_header:
+                    self.from_packets.add(place)
         return group
 
     def groups(self) -> Iterator[tuple[TypeGroup, int]]:
@@ -182,19 +202,27 @@ class Uses:
             self.group(target)
             self._add_holder(holder, self.bits.get(target, 0))
             self._merge(holder, target)
+            self.sources[holder].add(target)
 
-    def _begin(self, site: str) -> None:
-        """Name the site of the constants that follow, or give "" if they are shown to be no members."""
-        self._site, self._ordinal = site if self._is_from_p4c else "", 0
+    def _begin(self, site: str, *, is_of_consts: bool = False) -> None:
+        """Name the site of the constants that follow, or give "" if they are shown to be literals."""
+        self._site, self._ordinal, self._is_of_consts = site if self._is_from_p4c else "", 0, is_of_consts
 
     def _begin_quoted(self, part: Statement | ConditionalShape | EntryShape, within: str = "") -> None:
         quote = part.source_info.source_fragment[:_LONGEST_QUOTE] if part.source_info else ""
-        self._begin(f"{within} {quote}" if may_name_a_member(quote, self._fields) else "")
+        if may_name_a_member(quote, self._fields):
+            self._begin(f"{within} {quote}")
+        else:
+            self._begin(f"{within} {quote}" if may_name_a_const(quote) else "", is_of_consts=True)
 
-    def _note_site(self, group: TypeGroup, digits: object) -> None:
+    def _note_site(self, group: TypeGroup, digits: object, *, is_assigned: bool = False) -> None:
         if self._site and (number := number_in(digits)) is not None:
             self._ordinal += 1
-            group.sites.append((f"{self._site} {self._ordinal}", number))
+            site = f"{self._site} {self._ordinal}"
+            if self._is_of_consts:
+                group.const_uses.append(ConstUse(site, number, is_assigned))
+            else:
+                group.sites.append((site, number))
 
     def _read_state(self, state: schema.StateJson) -> None:
         for operation in state.parser_ops:
@@ -230,10 +258,8 @@ class Uses:
             quote = primitive.source_info.source_fragment[:_LONGEST_QUOTE] if primitive.source_info else ""
             self._variables.update(_TARGET.findall(quote))
             is_declaration = primitive.op == "assign" and _QUOTED_DECLARATION.fullmatch(quote)
-            if is_declaration:
-                self._begin(f"{guard} {branch} {primitive.parameters[:1]}")
-            elif quote.endswith("; ..."):  # It is the declaration of a `const`.
-                self._begin("")
+            if is_declaration or quote.endswith("; ..."):  # The latter is the declaration of a `const`.
+                self._begin(f"{guard} {branch} {primitive.parameters[:1]}", is_of_consts=not is_declaration)
             else:
                 self._begin_quoted(primitive)
             self._read_statement(primitive, _quoted_name(_QUOTED_CONSTANT.fullmatch, primitive))
@@ -272,28 +298,36 @@ class Uses:
             if call and (action := actions.get(call.action_id)):
                 for parameter, digits in zip(action.runtime_data, call.action_data, strict=False):
                     group = self.group(parameter_holder(action.name, parameter.name))
-                    self._meet(group, Operand("hexstr", digits))
+                    self._meet(group, Operand("hexstr", digits), is_assigned=True)
 
     def _read_statement(self, statement: Operand, quoted_name: str) -> None:
         operands = [each for each in statement.parameters if isinstance(each, Operand)]
         copied = [operands[at] for at in _COPIES.get(statement.op, ()) if at < len(operands)]
-        self._join(copied, quoted_name, is_quoted=True)
+        self._join(copied, quoted_name, is_quoted=True, is_copy=True)
         if (at := _INDEXES.get(statement.op)) and at[1] < len(operands):
             self._read_index(index_holder(str(operands[at[0]].value)), _unwrapped(operands[at[1]]))
         if statement.op in _COMPUTING:
-            self._note_numbers(operands[:1])
+            self._note_numbers(operands[:1], is_arithmetic=True)
         if len(copied) == 2 and (target := self._place(copied[0])):
+            self._note_sources(target, copied[1])
             self._casts.pop(target, None)
             if source := self._place_within_casts(copied[1]):
                 self._casts[target] = source
         for operand in operands:
             self._read_expression(operand, "")
 
+    def _note_sources(self, target: _Place, value: Operand) -> None:
+        for each in _alternatives([value]):
+            if source := self._place(each):
+                self.sources[target].add(source)
+            elif each.type != "hexstr":
+                self.from_packets.add(target)
+
     def _read_index(self, holder: str, index: Operand) -> None:
         if place := self._place(index):
             self._add_holder_of_field(holder, place)
             self.cast_to_index[holder] += [self._casts[place]] if place in self._casts else []
-        elif index.type == "hexstr" and self._site:
+        elif index.type == "hexstr" and self._site and not self._is_of_consts:
             self._note_site(self._constant_indexes.setdefault(holder, TypeGroup([])), index.value)
 
     def _add_constant_indexes(self) -> None:
@@ -330,13 +364,14 @@ class Uses:
             if operation.op in ("==", "!="):
                 self._join(sides, quoted_name, is_quoted=True)
             elif operation.op != "?":
-                self._note_numbers(sides)
+                self._note_numbers(sides, is_arithmetic=operation.op in _ARITHMETIC)
                 self._note_signs(operation.op, sides)
             quoted_name = ""
 
-    def _note_numbers(self, operands: Iterable[Operand]) -> None:
+    def _note_numbers(self, operands: Iterable[Operand], *, is_arithmetic: bool) -> None:
         for place in filter(None, map(self._place, _alternatives(operands))):
             self.group(place).is_a_number = True
+            self.group(place).is_a_quantity |= is_arithmetic
 
     def _note_signs(self, operator: str, sides: Sequence[Operand]) -> None:
         """p4c writes a cast to `int<W>` as `two_comp_mod`, and one from `int<W>` to `bit<W>` as a mask."""
@@ -349,7 +384,9 @@ class Uses:
             if is_whole_mask or operator in ("two_comp_mod", "sat_cast"):
                 self.group(left).signs.add("cast")
 
-    def _join(self, operands: Iterable[Operand], name: str, *, is_quoted: bool = False) -> None:
+    def _join(
+        self, operands: Iterable[Operand], name: str, *, is_quoted: bool = False, is_copy: bool = False
+    ) -> None:
         """Note that some operands have one type. A `name` that `is_quoted` is that of a constant's type."""
         values = _alternatives(operands)
         places = [place for place in map(self._place, values) if place]
@@ -360,7 +397,7 @@ class Uses:
         group = self.group(places[0])
         for value in values:
             if value.type == "hexstr":
-                self._meet(group, value, name if len(values) == 2 else "")
+                self._meet(group, value, name if len(values) == 2 else "", is_assigned=is_copy)
             elif value.op or value.type == "lookahead":
                 group.is_a_number = True
                 if value.op in ("two_comp_mod", "sat_cast"):
@@ -369,11 +406,20 @@ class Uses:
             group.names.add(name)
 
     def _meet(
-        self, group: TypeGroup, constant: Operand | schema.Match | schema.Transition, name: str = ""
+        self,
+        group: TypeGroup,
+        constant: Operand | schema.Match | schema.Transition,
+        name: str = "",
+        *,
+        is_assigned: bool = False,
     ) -> None:
         self._constant_count += 1
         group.constants.append((self._constant_count, constant))
-        self._note_site(group, digits_of(constant))
+        self._note_site(group, digits_of(constant), is_assigned=is_assigned)
+        if (
+            self._is_of_consts and name and not name[0].isdigit()
+        ):  # Its name outlasts an edit of its statement.
+            self._note_const(group, name, digits_of(constant), is_assigned)
         if str(digits_of(constant)).startswith("-"):
             group.signs.add("signed")
         if name[:1].isdigit():
@@ -388,6 +434,10 @@ class Uses:
             ):
                 self._quoted.setdefault((enum, bits), {})[member] = f"{n % (1 << bits):x}"
 
+    def _note_const(self, group: TypeGroup, name: str, digits: object, is_assigned: bool) -> None:
+        if self._site and (number := number_in(digits)) is not None:
+            group.const_uses.append(ConstUse(name, number, is_assigned))
+
     def _merge(self, one: _Place, other: _Place) -> None:
         larger, smaller = self.group(one), self.group(other)
         if larger is smaller or self.bits.get(one) != self.bits.get(other):
@@ -398,6 +448,9 @@ class Uses:
         larger.constants += smaller.constants
         larger.members += smaller.members
         larger.sites += smaller.sites
+        larger.const_uses += smaller.const_uses
+        larger.is_a_quantity |= smaller.is_a_quantity
+        larger.is_in_a_header |= smaller.is_in_a_header
         larger.signs |= smaller.signs
         larger.names |= smaller.names
         larger.is_a_number |= smaller.is_a_number
