@@ -339,3 +339,23 @@ def test_a_write_that_only_an_acknowledged_version_has_room_for_waits_until_the_
     assert controller.write((MODIFY, cell(1 << 60))) == ["OK"]
     client.wait_until_live(switch.name, 2)
     assert controller.read(cell(0)) == [cell(1 << 60)]
+
+
+def test_a_read_of_many_pages_sees_none_of_a_write_that_comes_while_it_is_sent(new_switch):
+    size = 1 << 17
+    switch = new_switch(program=with_register(PROGRAM, size=size), p4info=None)
+    controller, every_cell = switch.primary(), p4r.RegisterEntry(register_id=cell(0).register_id)
+
+    def set_both_ends(value: int) -> None:
+        first, last = cell(value), cell(value)
+        first.index.index, last.index.index = 0, size - 1
+        assert controller.write((MODIFY, first), (MODIFY, last)) == ["OK", "OK"]
+
+    set_both_ends(1)
+    request = p4r.ReadRequest(device_id=controller.device_id, entities=[{"register_entry": every_cell}])
+    responses = controller.stub.Read(request, **controller.options)
+    start = next(responses)
+    set_both_ends(2)
+    *_, end = responses
+    ends = start.entities[0].register_entry, end.entities[-1].register_entry
+    assert [(each.index.index, each.data.bitstring) for each in ends] == [(0, b"\1"), (size - 1, b"\1")]

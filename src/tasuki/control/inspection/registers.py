@@ -223,7 +223,10 @@ async def each_cell(
     wanted: Iterable[SomeCells],
     copies: Mapping[str, Callable[[int], int]],
 ) -> AsyncIterator[tuple[int, int]]:
-    """Yield the index and the value of some cells. A page is read only once the last has been taken."""
+    """Yield the index and the value of some cells. A page is read only once the last has been taken.
+
+    `copies` may gain a register between two cells. Its later pages then come from the copy.
+    """
     for some in wanted:
         old, new = some.register, some.read_as
         shapes = (old.shape, new.shape) if old and new and old.width_bits != new.width_bits else None
@@ -235,13 +238,13 @@ async def _each_cell_of(
     leader: Leader, deployment: Deployment, some: SomeCells, copies: Mapping[str, Callable[[int], int]]
 ) -> AsyncIterator[tuple[int, int]]:
     register, indexes, start = some.register, some.indexes, some.indexes.start
-    if register and (
-        stored := copies.get(register.id) or await _stored_cells(leader, deployment, some.build, register)
-    ):
-        for index in indexes:
-            yield index, stored(index)
-        return
     while start < indexes.stop:
+        if register and (
+            stored := copies.get(register.id) or await _stored_cells(leader, deployment, some.build, register)
+        ):
+            for index in range(start, indexes.stop):
+                yield index, stored(index)
+            return
         page = register and await _next_page(leader, deployment, register, range(start, indexes.stop))
         values, stop = (page.nonzero(register.shape), page.stop) if register and page else ({}, indexes.stop)
         for index in range(start, stop):
