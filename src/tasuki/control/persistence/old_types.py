@@ -1,9 +1,10 @@
-"""Gives the versions of Tasuki 0.6.0 what an edit now needs, to keep the meaning of their state.
+"""Gives the versions of earlier releases what an edit now needs, to keep the meaning of their state.
 
 `opening.py` runs each step once.
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import replace
 
 from tasuki.control.compiling.meanings import keep_names
@@ -12,6 +13,7 @@ from tasuki.control.persistence.conversion import Conversion
 from tasuki.entries import Catalog
 from tasuki.errors import NotFoundError
 from tasuki.p4.bmv2.unnamed import names_of_p4c
+from tasuki.p4.types.description import Types
 
 
 async def keep_unnamed_externs(conversion: Conversion) -> None:
@@ -42,12 +44,25 @@ async def keep_unnamed_externs(conversion: Conversion) -> None:
 
 async def describe_types(conversion: Conversion) -> None:
     """Add the types to each catalog. One that has only plain numbers is spared, since it may be large."""
+
+    def bear_on_edits(types: Types) -> bool:
+        return bool(types.units) or any(each.enums or each.sign != "unseen" for each in types.values.values())
+
+    await _describe_again(conversion, bear_on_edits)
+
+
+async def describe_constants(conversion: Conversion) -> None:
+    """Add the `const`s that give stored numbers their meaning, which Tasuki 0.7.0 did not describe."""
+    await _describe_again(conversion, lambda types: any(v.named_constants for v in types.values.values()))
+
+
+async def _describe_again(conversion: Conversion, is_needed: Callable[[Types], bool]) -> None:
     blobs = conversion.blobs
     for release in conversion.state.releases_of(conversion.deployment):
         if (version := conversion.version(release.version)) is None or not release.build.catalog:
             continue
         types = await asyncio.to_thread((await conversion.request_of(version)).types)
-        if types.units or any(each.enums or each.sign != "unseen" for each in types.values.values()):
+        if is_needed(types):
             catalog = await asyncio.to_thread(Catalog.decode, await blobs.get_blob(release.build.catalog))
             described = replace(catalog, schema=replace(catalog.schema, types=types))
             (stored,) = await blobs.put_blobs([await asyncio.to_thread(described.encode)])
