@@ -10,6 +10,7 @@ from tests.p4runtime.test_externs import row
 from tests.p4runtime.test_keeping import instances, met, rates, submit, write
 from tests.p4runtime.test_merging import PLAIN, reconcile, write_a_group
 from tests.p4runtime.test_replication import session
+from tests.p4runtime.test_truthfulness import HOST, cell
 from tests.support import externs, language
 from tests.support.p4runtime import INSERT, MODIFY, frame
 from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, Met, Shape, route, rule
@@ -59,17 +60,17 @@ def test_rates_of_cells_and_of_rows_come_back(new_switch):
     assert delete_and_undo(switch).read(*wanted) == found
 
 
-@pytest.mark.parametrize("step", [1, -1])
-def test_sessions_and_the_order_of_equal_rows_come_back(new_switch, step):
+@pytest.mark.parametrize(("step", "clones"), [(1, (INGRESS_CLONE,)), (-1, (INGRESS_CLONE, EGRESS_CLONE))])
+def test_sessions_and_the_order_of_equal_rows_come_back(new_switch, step, clones):
     first, second = [rule(1, 3), rule(0, 4, mask=0)][::step]
-    switch = new_switch(**Shape(clones=(INGRESS_CLONE, EGRESS_CLONE)).keys(second, first))
+    switch = new_switch(**Shape(clones=clones).keys(second, first))
     client = switch.rig.client
     assert switch.primary().write((INSERT, session(1, 3))) == ["OK"]
     write(switch, delete=[second])
     write(switch, insert=[second])
     rows = client.entries(switch.name).table_entries
     delete_and_undo(switch)
-    assert instances(switch, INGRESS_CLONE, 2) == instances(switch, EGRESS_CLONE, 2) == [0, 3]
+    assert [instances(switch, each, 2) for each in clones] == [[0, 3]] * len(clones)
     assert client.entries(switch.name).table_entries == rows
     write(switch, insert=[rule(1, 5, mask=1)])
     assert met(switch, 1).rule == first["action_params"]["value"]
@@ -205,3 +206,18 @@ def test_a_restore_that_would_lose_cells_is_refused_until_that_is_accepted(new_s
     assert "store restore` with `--accept-loss" in " ".join((refused.stdout + refused.stderr).split())
     backup.restore("--accept-loss")
     assert routes_met(switch, 1) == [11]
+
+
+def test_a_backup_brings_a_gone_deployments_cells_and_counts_and_says_that_later_ones_may_lack(
+    switch, tmp_path
+):
+    client = switch.rig.client
+    assert switch.primary().write((INSERT, HOST), (MODIFY, cell(9))) == ["OK"] * 2
+    switch.mark_of(frame(1))
+    arrays = client.registers(switch.name)[0].cells, client.counters(switch.name).arrays
+    backup = Backup(switch, tmp_path)
+    client.delete(switch.name)
+    backup.restore()
+    assert all(arrays)
+    assert (client.registers(switch.name)[0].cells, client.counters(switch.name).arrays) == arrays
+    assert (switch.status().register_losses, client.counters(switch.name).losses) == (1, 1)

@@ -22,6 +22,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.guarding import carry_out_guards
 from tasuki.control.leading.deleting import empty_the_trash
 from tasuki.control.leading.forgetting import forget_counts
+from tasuki.control.leading.last_arrays import save_last_arrays
 from tasuki.control.leading.leader import FabricChangedError, Leader
 from tasuki.control.p4runtime import P4RuntimeServer, expire_unheard_packet_ins
 from tasuki.control.persistence import ledger, lineage, opening
@@ -37,6 +38,7 @@ from tasuki.store import LeaderTerm, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING
 from tasuki.store.pulse import start_pulse
 from tasuki.system.program_clock import PROGRAM_CLOCK
+from tasuki.system.timeouts import within
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
@@ -208,7 +210,7 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
         log.info("has loaded the store", took_s=round(time.monotonic() - began_s, 3), absent=sorted(absent))
         # The rest of the API answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
+            await within(leader.informed.wait(), REPORTS_DUE_S)
         server.leader, server.health = leader, HealthChecks(leader, server.store, server.settings)
         server.takeover.end()
         log.info("has taken over", took_s=round(time.monotonic() - began_s, 3))
@@ -216,6 +218,7 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
         tasks.create_task(record_silent_machines(leader, server.settings, server.machines_heard_s))
         tasks.create_task(forget_counts(leader))
         tasks.create_task(empty_the_trash(leader))
+        tasks.create_task(save_last_arrays(leader))
         tasks.create_task(carry_out_guards(server, leader))
         tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()
