@@ -74,6 +74,8 @@ class Compact:
     log: WriteLog
     floor: int
     records: list[FeedRecord]
+    lineage: int | None = None
+    """None for a log by shard, which is no record of writes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -470,7 +472,8 @@ class Writer:
                 feeding.wanted_floor = 0
                 self._histories.forget(writes.id, floor)
                 return
-            self._compactions[writes.id] = job = Compact(writes.id, due, floor, due.through(floor))
+            lineage = next((number for number, each in writes.logs.items() if each is due), None)
+            self._compactions[writes.id] = job = Compact(writes.id, due, floor, due.through(floor), lineage)
             if len(self._compactions) == 1:
                 self._outputs.append(job)
 

@@ -1,9 +1,11 @@
 """Loads the entries that a deployment's documents give, and compares them with the present ones."""
 
+from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 
 from tasuki.control.compiling.builds import catalog_of
+from tasuki.control.compiling.kept_settings import sets_unlike_the_files
 from tasuki.control.compiling.orphans import meaning_lost
 from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
@@ -50,6 +52,14 @@ class Files:
         """Say how the latest version's entries differ from the last file that was applied."""
         deployment, entries = self.deployment, self.leader.entries
         latest = self.leader.state.versions[version_key(deployment.id, deployment.version)]
-        if latest.file == latest.submitted and entries.has_only_its_file(deployment, latest.number):
-            return {}
-        return await entries.drift(deployment, await self.stored(latest.file, latest.number))
+        drift, blobs = Drift(), self.leader.blobs
+        if latest.file != latest.submitted or not entries.has_only_its_file(deployment, latest.number):
+            drift = await entries.drift(deployment, await self.stored(latest.file, latest.number))
+        if latest.written_sets:
+            drift |= await self.drift_of_sets(await blobs.get(latest.document), await blobs.get(latest.file))
+        return drift
+
+    async def drift_of_sets(self, document: bytes, file: bytes) -> Drift:
+        """Count each value set with other members than a file's as one changed row."""
+        names = await self.leader.workers.run(partial(sets_unlike_the_files, document, file), self.tenant)
+        return {name: Counter(changed=1) for name in names}

@@ -1,5 +1,6 @@
 """Acknowledges an edit: its version becomes the target, and joins the deployment's history."""
 
+from collections.abc import Set
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
 
@@ -30,7 +31,6 @@ from tasuki.rollout.model.inheritance import (
     Inheritance,
     InheritanceChangedError,
     require_inheritance,
-    settle_kept_rows,
 )
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State, Tenant, version_key
@@ -112,8 +112,6 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Obstacle(reasons)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
-    if edit.inheritance:
-        settle_kept_rows(state, deployment, edit.inheritance)
     is_held = deployment.paused or edit.pauses
     if reasons := retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
@@ -127,8 +125,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     _remember(
         situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
     )
-    if edit.inheritance and edit.inheritance.entries_of < deployment.version and not edit.pauses:
-        return _without_the_saved_config(situation, edit, edit.inheritance)
+    if edit.inheritance and edit.inheritance.entries_of < deployment.version:
+        situation = replace(situation, state=(state := _pass_over(situation, edit, edit.inheritance)))
     return (
         pause(situation, edit.name, edit.author, paused=True, by_an_edit=True)
         if edit.pauses and not deployment.paused
@@ -136,9 +134,24 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     )
 
 
-def _without_the_saved_config(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:
-    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts."""
-    passed_over = pass_over(situation.state, edit.deployment, inheritance.entries_of, edit.entries.last_ranks)
+def note_written_sets(deployment: Deployment, names: Set[str], given: Situation) -> State:
+    """Record a controller's write that leaves value sets as they are, and so makes no version."""
+    key = version_key(deployment.id, deployment.version)
+    latest = given.state.versions.get(key)
+    if latest is None or all(
+        latest.written_sets.get(name) == 0 and name in latest.amended_sets for name in names
+    ):
+        return given.state
+    state, written = given.state.draft(), {**latest.written_sets, **dict.fromkeys(names, 0)}
+    state.versions[key] = replace(
+        latest, written_sets=written, amended_sets=tuple(sorted({*latest.amended_sets, *names}))
+    )
+    return state
+
+
+def _pass_over(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:
+    """Finish an edit that replaces versions which never served. It keeps the counts set in a saved config."""
+    passed_over = pass_over(situation.state, edit.deployment, inheritance.entries_of)
     epochs = {each.counter_epoch for each in passed_over}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
@@ -178,11 +191,11 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
         amends=bool(edit.inheritance and edit.inheritance.amends),
-        carries_writes=edit.entries.carries_writes,
-        kept_files=edit.entries.kept_files,
-        strands_writes=edit.entries.strands_writes,
+        own_rows=edit.entries.own_rows,
+        ranks=edit.entries.ranks,
+        written_sets=edit.entries.written_sets,
+        amended_sets=edit.entries.amended_sets,
         disputed=edit.entries.disputed,
-        notes_arguments=True,
         is_cosmetic=is_cosmetic,
         guard=edit.guard,
     )
