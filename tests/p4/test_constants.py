@@ -9,7 +9,7 @@ from tasuki.p4.types.recoding import Recoding, recoding_between
 from tasuki.p4runtime.declared_types import types_of
 from tests.support.programs import consts
 
-HOLDERS = parameter_holder("In.set_mode", "mode"), key_holder("In.routes", "k"), register_holder("In.modes")
+HOLDERS = parameter_holder("In.set_mode", "mode"), key_holder("In.routes", "k")
 OTHERS = parameter_holder("In.forward", "port"), key_holder("In.classes", "k")
 
 
@@ -27,6 +27,11 @@ def test_both_values_of_a_changed_const_are_in_doubt(use, are_bare):
     for recoding in recodings(use, are_bare=are_bare):
         assert [bool(recoding.why_lost(number)) for number in range(4)] == [False, True, True, False]
     assert recodings(use, OTHERS, are_bare=are_bare) == [None, None]
+
+
+def test_a_register_that_is_given_a_changed_const_is_in_doubt():
+    (recoding,) = recodings("in_a_cell", [register_holder("In.modes")])
+    assert recoding.changed_members.keys() == {1, 2}
 
 
 @pytest.mark.parametrize("use", consts.OF_AN_ENUM)

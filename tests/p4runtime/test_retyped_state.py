@@ -8,11 +8,12 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki import api
+from tasuki.errors import TasukiError
 from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import submit, undo, write
 from tests.p4runtime.test_meanings import MARK, RATES, ROW_KEY, Lab, Stored
 from tests.support.p4runtime import MODIFY
-from tests.support.programs import valued
+from tests.support.programs import consts, valued
 from tests.support.programs.retyped import BARE, CODES, PLAIN, SOURCE, VALUED, WITH_P4INFO, Variant, edited
 
 
@@ -247,3 +248,56 @@ def test_values_that_change_places_in_bare_json_are_refused_until_the_source_set
     for version in ("appended", "swapped"):
         switch.deploy(**keys(version, is_bare=False))
     assert switch.rig.client.entries(switch.name).table_entries == [row | {"match": {"k": 2}}]
+
+
+def with_consts(use: str, *, is_edited: bool, is_bare: bool = True, in_file=()) -> dict:
+    program = consts.program(use, is_edited=is_edited, is_bare=is_bare)
+    return {"program": program, "p4info": None, "entries": {"table_entries": list(in_file)}}
+
+
+def classing(key: int, mode: int) -> dict:
+    action = {"action_name": "In.set_mode", "action_params": {"mode": mode}}
+    return {"table": "In.classes", "match": {"k": key}} | action
+
+
+def routing(mode: int) -> dict:
+    return {
+        "table": "In.routes",
+        "match": {"k": mode},
+        "action_name": "In.forward",
+        "action_params": {"port": 2},
+    }
+
+
+@pytest.mark.parametrize("keep_entries", [None, True])
+def test_a_changed_const_is_refused_where_written_rows_hold_it(new_switch, keep_entries):
+    switch = new_switch(**with_consts("compared", is_edited=False))
+    write(switch, insert=[classing(1, 2), routing(1)])
+    refused = losses(switch, **with_consts("compared", is_edited=True), keep_entries=keep_entries)
+    assert sorted(refused) == [("data_loss", "In.classes"), ("data_loss", "In.routes")]
+    for is_edited in (False, True):
+        switch.deploy(**with_consts("compared", is_edited=is_edited, is_bare=False))
+    assert switch.rig.client.entries(switch.name).table_entries == [classing(1, 1), routing(2)]
+
+
+def test_a_changed_const_is_refused_where_cells_may_hold_it(new_switch):
+    switch = new_switch(**with_consts("in_a_cell", is_edited=False))
+    assert losses(switch, **with_consts("in_a_cell", is_edited=True)) == [("data_loss", "In.modes")]
+
+
+def test_a_const_may_change_beside_rows_of_the_file_and_written_rows_with_other_numbers(new_switch):
+    in_file = classing(1, 2), classing(2, 2), routing(1), routing(2)
+    switch = new_switch(**with_consts("plain_const", is_edited=False, in_file=in_file))
+    write(switch, insert=[routing(7)], modify=[classing(2, 7)], delete=[routing(2)])
+    switch.deploy(**with_consts("plain_const", is_edited=True, in_file=in_file))
+    rows = switch.rig.client.entries(switch.name).table_entries
+    assert rows == [classing(1, 2), classing(2, 7), routing(1), routing(7)]
+
+
+def test_no_row_is_written_with_a_consts_value_while_a_pause_holds_its_change(new_switch):
+    switch = new_switch(**with_consts("compared", is_edited=False))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **with_consts("compared", is_edited=True))
+    write(switch, insert=[classing(1, 7)])
+    with pytest.raises(TasukiError, match="an enum that has changed"):
+        write(switch, insert=[classing(2, 2)])

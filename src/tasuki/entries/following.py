@@ -18,6 +18,7 @@ converted back, so two versions that serve side by side always agree on which ro
 
 from collections.abc import Container
 from dataclasses import replace
+from functools import cached_property
 
 from tasuki import p4
 from tasuki.entries import items
@@ -43,6 +44,7 @@ class Follower:
 
     It `drops_arguments` that `schema` has no parameter for only if told to, since that loses their values.
     It `keeps_unknown_members` of an enum under their numbers only for a version that is about to be replaced.
+    An item `is_written` unless it is of a file: see `of_writes`.
     """
 
     def __init__(
@@ -52,14 +54,27 @@ class Follower:
         *,
         drops_arguments: bool = False,
         keeps_unknown_members: bool = False,
+        is_written: bool = False,
     ) -> None:
         self.origin, self.schema = origin, schema
         self._drops_arguments, self._keeps_unknown_members = drops_arguments, keeps_unknown_members
+        self._is_written = is_written
         self._tables: dict[str, tuple[TableSignature, TableSignature]] = {}
         self._recodings: dict[Space, dict[str, dict[str, Recoding]]] = {}
         self._renumberings: dict[Space, PriorityMap | None] = {}
         self._takes_any_body: dict[Space, bool] = {}
         self._shortened_actions: dict[Space, set[str]] = {}
+
+    @cached_property
+    def of_writes(self) -> "Follower":
+        """Also doubt the values of changed `const`s, since an edit cannot bring written rows along."""
+        return Follower(
+            self.origin,
+            self.schema,
+            drops_arguments=self._drops_arguments,
+            keeps_unknown_members=self._keeps_unknown_members,
+            is_written=True,
+        )
 
     def changes_nothing(self, space: Space) -> bool:
         """Say whether whatever `origin` can hold in a space is the very same in `schema`, and fits there."""
@@ -81,6 +96,7 @@ class Follower:
                 self.schema.tables[name],
                 (self.origin.types, self.schema.types),
                 keeps_unknown_members=self._keeps_unknown_members,
+                is_written=self._is_written,
             )
         return self._tables[name]
 
@@ -206,6 +222,7 @@ class Follower:
                         (holder, holder),
                         (widths[name], bits),
                         keeps_unknown_members=self._keeps_unknown_members,
+                        is_written=self._is_written,
                     ):
                         found.setdefault(action, {})[name] = recoding
         return self._recodings[space]

@@ -37,16 +37,19 @@ def with_recodings(
     types: tuple[Types, Types],
     *,
     keeps_unknown_members: bool = False,
+    is_written: bool = False,
 ) -> tuple[TableSignature, TableSignature]:
     """Pair two versions of a table, so that `spellings_of` converts between the types of their keys."""
     before, forth, back = {key.name: key for key in old.keys}, {}, {}
     for key in (key for key in new.keys if key.name in before):
         holders = key_holder(old.name, key.name), key_holder(new.name, key.name)
         bits = before[key.name].bits, key.bits
-        if recoding := recoding_between(*types, holders, bits, keeps_unknown_members=keeps_unknown_members):
+        if recoding := recoding_between(
+            *types, holders, bits, keeps_unknown_members=keeps_unknown_members, is_written=is_written
+        ):
             forth[key.name] = recoding
             back[key.name] = recoding_between(
-                types[1], types[0], (holders[1], holders[0]), (bits[1], bits[0])
+                types[1], types[0], (holders[1], holders[0]), (bits[1], bits[0]), is_written=is_written
             )
     if not forth:
         return old, new

@@ -115,6 +115,7 @@ class JointTransaction:
                     version.schema,
                     drops_arguments=version.is_older,
                     keeps_unknown_members=version.is_older,
+                    is_written=True,
                 ),
                 Follower(version.schema, latest.schema),
             )

@@ -56,6 +56,7 @@ _STEPS_TO_7: list[Step] = [
 ]
 
 _STEPS_TO_8: list[Step] = [
+    old_types.describe_constants,
     old_writes.record_writes,
     old_writes.record_value_sets,
 ]

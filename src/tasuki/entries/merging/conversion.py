@@ -31,6 +31,11 @@ class Write(msgspec.Struct, frozen=True, gc=False):
     """The version that it was made to, if that has never served."""
     key_in_origin: bytes | None = None
 
+    @property
+    def row_follower(self) -> Follower:
+        """A deletion names a file's row, and goes where that goes."""
+        return self.follower.of_writes if self.row else self.follower
+
 
 class EarlierFile(NamedTuple):
     """One space's rows in a file, in the file's own shape."""

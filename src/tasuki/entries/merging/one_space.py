@@ -147,7 +147,7 @@ class SpaceMerge:
         return self._mode is Mode.REPLACE or bool(undo and write.mark.restored_in > undo.withdraws_after)
 
     def _follows(self, write: Write) -> bool:
-        job, space, follower = self._job, self._space, write.follower
+        job, space, follower = self._job, self._space, write.row_follower
         try:
             new_key = self._conversion.key(follower, write.key)
             staying = self._converted(write, new_key)
@@ -180,7 +180,7 @@ class SpaceMerge:
                     return _Staying(
                         write, self._conversion.row(follower, new_key, whole), age, is_untrimmed=True
                     )
-        return _Staying(write, self._conversion.row(write.follower, new_key, write.row), age)
+        return _Staying(write, self._conversion.row(write.row_follower, new_key, write.row), age)
 
     def _keep_unwritten_rows(self, writes: list[Write]) -> Steps[None]:
         """Start from the origin's other rows. The new version's own document fills only what is new."""
@@ -197,9 +197,9 @@ class SpaceMerge:
             if key in written or len(job.merged.misfits) >= MOST_MISFITS_NAMED:
                 continue
             try:
-                if (new_key := conversion.key(job.follower, key)) in taken:
+                if (new_key := conversion.key(job.follower.of_writes, key)) in taken:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
-                self._rows[new_key] = conversion.row(job.follower, new_key, row) or row
+                self._rows[new_key] = conversion.row(job.follower.of_writes, new_key, row) or row
                 self._kept[key] = new_key
                 taken.add(new_key)
                 if row.rates and (why := job.follower.why_rates_are_lost(space)):
@@ -224,7 +224,7 @@ class SpaceMerge:
             if job.step.is_full_after(write.row.body if write.row else None):
                 yield
             with contextlib.suppress(CannotFollowError):
-                if (new_key := conversion.key(write.follower, write.key)) in deletions and write.row:
+                if (new_key := conversion.key(write.row_follower, write.key)) in deletions and write.row:
                     self._staying[new_key] = deletions.pop(new_key)
                 if new_key in settled:
                     continue

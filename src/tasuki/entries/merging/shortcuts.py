@@ -30,7 +30,7 @@ def may_keep_its_log(job: MergeTask, space: Space) -> bool:
     profile = origin.profile_by_table.get(space.name) if space.kind is ItemKind.ROW else None
     sources = [Space(ItemKind.MEMBER, space.name)] if space.kind is ItemKind.GROUP else []
     sources += [Space(kind, profile.name) for kind in (ItemKind.MEMBER, ItemKind.GROUP) if profile]
-    return job.merged.cut_off.isdisjoint(sources) and all(map(job.follower.changes_nothing, old))
+    return job.merged.cut_off.isdisjoint(sources) and all(map(job.follower.of_writes.changes_nothing, old))
 
 
 def only_the_file_can_change_it(job: MergeTask, space: Space) -> bool:

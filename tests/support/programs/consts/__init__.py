@@ -24,7 +24,7 @@ OF_AN_ENUM = {
     "member_is_a_const": {"use": "if (hdr.h.b == 1) { meta.mode = mode_t.DENY; }"} | _OF_CONSTS,
     "in_a_switch": {"use": "switch (meta.mode) {\nBLOCKED: { hdr.h.b = 0; }\ndefault: { hdr.h.b = 7; }\n}"},
     "in_an_entry": {"entry": "BLOCKED: forward(3);"},
-    "in_a_cell": {"use": "modes.write(2, BLOCKED);"},
+    "in_a_cell": {"cell": "mode_t", "use": "modes.write(2, BLOCKED);\nmodes.write(1, meta.mode);"},
     "sent_in_a_header": {"use": f"{_COMPARED}\nhdr.h.a = (bit<8>) meta.mode;"},
 }
 """In these, the edit makes each stored 1 and 2 the other member."""
@@ -45,7 +45,14 @@ USES = OF_AN_ENUM | OF_A_NUMBER | {"plain_const": _NUMBER | {"use": "if (meta.mo
 
 def source(use: str, *, is_edited: bool) -> str:
     first, second, operator = (2, 1, "!=") if is_edited else (1, 2, "==")
-    parts = {"kind": "mode_t", "use": "", "entry": "", "allow": "$first", "deny": "$second"} | USES[use]
+    parts = {
+        "kind": "mode_t",
+        "cell": "bit<8>",
+        "use": "",
+        "entry": "",
+        "allow": "$first",
+        "deny": "$second",
+    } | USES[use]
     text = Template((HERE / "template.p4").read_text()).safe_substitute(parts)
     return Template(text).substitute(first=first, second=second, operator=operator)
 

@@ -20,7 +20,7 @@ parser Parse(packet_in packet, out headers_t hdr, inout metadata_t meta, inout s
 }
 
 control In(inout headers_t hdr, inout metadata_t meta, inout standard_metadata_t standard) {
-    register<$kind>(4) modes;
+    register<$cell>(4) modes;
     action set_mode($kind mode) { meta.mode = mode; }
     action forward(bit<9> port) { standard.egress_spec = port; }
     table classes { key = { hdr.h.a: exact @name("k"); } actions = { set_mode; } }
@@ -33,12 +33,10 @@ control In(inout headers_t hdr, inout metadata_t meta, inout standard_metadata_t
         }
     }
     apply {
-        modes.read(meta.mode, 0);
         classes.apply();
         $use
         routes.apply();
         fixed.apply();
-        modes.write(1, meta.mode);
     }
 }
 
