@@ -5,7 +5,6 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
-from dataclasses import replace
 from typing import NamedTuple, cast
 
 from tasuki.fabric import TAG_BYTES
@@ -167,11 +166,7 @@ class PacketLoop:
         self._most_carried_bytes = budget_bytes - TAG_BYTES
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
-        if rule and rule.shared_exits:
-            rule = replace(
-                rule, exits={each.group: each.exit for each in rule.shared_exits} | dict(rule.exits)
-            )
-        self._rules[tag] = rule
+        self._rules[tag] = rule and rule.unshared()
         self._sampled.discard(tag)
         if rule and rule.runner:
             self._renumberings[tag] = MarkRenumbering(rule.ordering.copy_bits)
@@ -261,7 +256,8 @@ class PacketLoop:
         if len(frame) > rule.most_bytes - rule.growth_bytes:
             self._append(rule.tag, 0, GroupExit(MAY_GROW_OUTLET, rule.tag), _LoopPacket(frame, 0))
         group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-        mark, lane = rule.lanes.next_mark(group) if rule.lanes else NO_MARK, LaneKey(vni, rule.tag, group)
+        mark = rule.lanes.next_mark(group) if rule.lanes else NO_MARK
+        lane = LaneKey(vni, rule.tag, group, rule.tenant)
         if self._has_a_lease(lane) and lane not in self._holds.packets:
             self._leave(rule.tag, group, rule.exits.get(group), _LoopPacket(frame, excess, 0, mark))
         elif not self._holds.put(lane, HeldPacket(frame, excess, mark)):
