@@ -1,5 +1,6 @@
 """`cluster add`, `move` and `remove`, which write the next cluster file, and `cluster unit`."""
 
+import asyncio
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -11,6 +12,7 @@ from tasuki.cli.cluster import State, require_absent
 
 if TYPE_CHECKING:
     from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.cluster.layout.next_change import SeenCluster
 
 app = typer.Typer()
 
@@ -32,7 +34,7 @@ def add(
     from tasuki.cluster.layout.membership import with_machine
 
     name, _, host = machine.partition("=")
-    _write(state, out, lambda now: with_machine(now, name, host or name, runs_nodes=not control_only))
+    _write(state, out, lambda now, _: with_machine(now, name, host or name, runs_nodes=not control_only))
     typer.echo(f"Then on {name}:\n  tasuki up --cluster {out.name} --machine {name} --state DIR")
 
 
@@ -50,7 +52,7 @@ def move(
     """
     from tasuki.cluster.layout.membership import with_control_moved
 
-    _write(state, out, lambda now: with_control_moved(now, processes, to))
+    _write(state, out, lambda now, _: with_control_moved(now, processes, to))
 
 
 @app.command()
@@ -69,11 +71,13 @@ def remove(
     """
     from tasuki.cluster.layout.membership import without_machine
 
-    _write(state, out, lambda now: without_machine(now, machine, control_to=control_to))
+    _write(state, out, lambda now, away: without_machine(now, machine, control_to=control_to, away=away))
 
 
-def _write(state: Path, out: Path, change: "Callable[[Blueprint], Blueprint]") -> None:
+def _write(state: Path, out: Path, change: "Callable[[Blueprint, set[str]], Blueprint]") -> None:
+    """`change` gets the present layout, and the machines that do not answer."""
     from tasuki.cluster import StateFolder
+    from tasuki.cluster.layout import next_change
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.layout.membership import machines_with_a_quorum
 
@@ -81,8 +85,9 @@ def _write(state: Path, out: Path, change: "Callable[[Blueprint], Blueprint]") -
     folder = StateFolder(state)
     folder.read_info()  # Only a machine that runs is known to have the present nodes.
     present = Blueprint.read(folder.blueprint_file)
-    changed = change(present)
-    _require_settled(state, present, changed)
+    seen = _look_at(state, present)
+    changed = change(present, seen.away)
+    next_change.require_ready(present, changed, seen)
     changed.write(out)
     for machine in machines_with_a_quorum(changed):
         typer.echo(f"warning: {machine} has most store members, so the store cannot outlive it.", err=True)
@@ -94,27 +99,22 @@ def _write(state: Path, out: Path, change: "Callable[[Blueprint], Blueprint]") -
     typer.echo(f"  tasuki cluster use {out.name} --state DIR")
 
 
-def _require_settled(state: Path, present: "Blueprint", changed: "Blueprint") -> None:
-    """The control plane restarts in turns for a new layout, so all of it that stays must be in order."""
+def _look_at(state: Path, present: "Blueprint") -> "SeenCluster":
+    """Ask the leader. If none answers, ask the store's members, since the change may be what brings one."""
     from tasuki.client import Client
-    from tasuki.errors import ConflictError
+    from tasuki.cluster import Role, StateFolder
+    from tasuki.cluster.agent import silent_members
+    from tasuki.cluster.layout.next_change import SeenCluster
+    from tasuki.errors import UnavailableError
 
-    with Client.from_state(state) as client:
-        machines, failures = client.machines(), client.cluster().failures
-    moved = {name for name, process in present.processes.items() if changed.processes.get(name) != process}
-    # The other members' restarts wait for a member that is down, so its move cannot wait for them.
-    mends_the_store = any(each.role == "store" and each.name in moved for each in failures)
-    for each in (each for each in machines if each.name in changed.machines):
-        is_away = each.state in ("silent", "off")
-        if not is_away and (each.layout != present.layout or (each.waiting_for and not mends_the_store)):
-            raise ConflictError(
-                f"Machine {each.name} has yet to finish the last change: see `tasuki machines`."
-            )
-    for failure in failures:
-        if failure.role == "store" and present.store == "etcd" and failure.name not in moved:
-            raise ConflictError(
-                f"{failure.name} is down. First bring it back, move it, or remove its machine."
-            )
+    try:
+        with Client.from_state(state) as client:
+            machines, failures = client.machines(), client.cluster().failures
+    except UnavailableError as error:
+        down = asyncio.run(silent_members(present, StateFolder(state)))
+        return SeenCluster((), down, {present.seat(each).machine for each in down}, no_leader=str(error))
+    down = {each.name for each in failures} & set(present.names(Role.STORE))
+    return SeenCluster(machines, down, {each.name for each in machines if each.state in ("silent", "off")})
 
 
 @app.command()

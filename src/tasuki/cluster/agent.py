@@ -7,7 +7,7 @@ machine that was away, or has started from an old cluster file, catches up with 
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import asdict, replace
 from functools import partial
@@ -168,7 +168,7 @@ class Agent:
         orders = api.MachineOrders.model_validate_json(answer.content)
         if orders.fabric is not None:
             await self._follow_fabric(await asyncio.to_thread(load_fabric, orders.fabric.encode()), orders)
-        await self._restart(orders.restart)
+        await self._restart(orders.restart, orders.off)
         if supervisor.blueprint.also_accepted:
             await self._rotate(orders)
         if orders.fabric is None:
@@ -227,7 +227,7 @@ class Agent:
         self._replaced_boots = {name: self._replaced_boots[name] for name in self._replacements.names}
         return self._replaced_boots | self._supervisor.outdated()
 
-    async def _restart(self, boots: Mapping[str, str]) -> None:
+    async def _restart(self, boots: Mapping[str, str], off: Collection[str]) -> None:
         """Restart nodes together, or else one process of the control plane, if all earlier ones are back."""
         supervisor = self._supervisor
         due = [name for name, boot in boots.items() if supervisor.boot_of(name) == boot]
@@ -238,11 +238,19 @@ class Agent:
             await self._replace({name: boots[name] for name in nodes}, must_last_s=0)
             return
         for role, name in itertools.product((Role.CONTROLLER, Role.ORCHESTRATOR, Role.STORE), due):
-            if roles[name] is role and (
-                role is not Role.STORE or await can_spare(name, supervisor.blueprint, self._state)
-            ):
+            if roles[name] is role and (role is not Role.STORE or await self._may_restart_member(name, off)):
                 await self._replace({name: boots[name]}, must_last_s=SURVIVES_FOR_S)
                 return
+
+    async def _may_restart_member(self, name: str, off: Collection[str]) -> bool:
+        """A restart waits for a member that is down, unless that member's return waits for the restart.
+
+        One on a machine that is `off` can be replaced only after a rotation. One on a new machine is refused
+        until this member has restarted. The store then stands still for the length of the restart.
+        """
+        blueprint, hopeless = self._supervisor.blueprint, {*off, *self._supervisor.machines_unknown_to(name)}
+        absent = [each for each in blueprint.names(Role.STORE) if blueprint.seat(each).machine in hopeless]
+        return await can_spare(name, blueprint, self._state, besides=absent[:1])
 
     async def _restart_orchestrators_of_an_old_layout(self) -> None:
         """Wait for no order: the leader may be missing just because they know a member's old address."""
@@ -257,13 +265,20 @@ class Agent:
         await asyncio.gather(*map(self._supervisor.restart, boots))
 
 
-async def can_spare(member: str, blueprint: Blueprint, state: StateFolder) -> bool:
-    """Say whether the store's other members all answer, so that it keeps its quorum without this one."""
+async def can_spare(
+    member: str, blueprint: Blueprint, state: StateFolder, *, besides: Collection[str] = ()
+) -> bool:
+    """Say whether the store's other members all answer, `besides` these, so that it keeps its quorum."""
+    return await silent_members(blueprint, state) <= {member, *besides}
+
+
+async def silent_members(blueprint: Blueprint, state: StateFolder) -> set[str]:
+    """Name the store's members that do not answer, of those that Tasuki runs."""
     from tasuki.store import open_store
 
     async with open_store(blueprint.store_url(state)) as store:
         silent = await store.silent_members(_ANSWER_WITHIN_S)
-    return set(silent) <= {str(blueprint.address(member, "client"))}
+    return {name for name in blueprint.names(Role.STORE) if str(blueprint.address(name, "client")) in silent}
 
 
 def _role(node: str, fabric: Fabric) -> Role:

@@ -31,6 +31,8 @@ from tasuki.errors import DamagedError, DeposedError, IncompatibleError
 from tasuki.fabric import Fabric
 from tasuki.net.addresses import host_and_port
 from tasuki.place import Network
+from tasuki.rollout import State
+from tasuki.rollout.hardware.machines import may_be_removed
 from tasuki.rollout.model.records import HomeRecord
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import LeaderTerm, campaign, open_store
@@ -44,6 +46,7 @@ REPORTS_DUE_S = 5.0
 LOST_MACHINE_AFTER_S = 0.45
 _SHARES_OF_EACH_TRY = (1 / 9, 2 / 9, 6 / 9)
 """The kernel would resend a lost SYN only after 1 s. So each try is a new connection, with more patience."""
+_STAND_BACK_S = 5.0
 CUT_OFF_AFTER_S = 0.3
 LOOK_FOR_CONTROLLERS_S = 1.0
 
@@ -137,6 +140,10 @@ async def _serve_term(
         log.info("the fabric has changed, so a new term begins", epoch=term.epoch)
     except* DeposedError as errors:
         log.warning("deposed", epoch=term.epoch, why=str(errors.exceptions[0]))
+    except* _NoPlaceError:
+        log.warning("this machine may have been removed, so another is left to lead", epoch=term.epoch)
+        await term.resign()
+        await asyncio.sleep(_STAND_BACK_S)
     except* IncompatibleError:
         raise
     except* Exception:
@@ -183,6 +190,7 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
     await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)
+    _require_a_place(server.settings, state)
     PROGRAM_CLOCK.origin_us = state.clock_origin_us
     if topology := state.topology:
         directory, homes = server.settings.directory, topology.homes.items()
@@ -221,6 +229,16 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
         tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
+
+
+class _NoPlaceError(Exception):
+    """This orchestrator's machine may have been removed, which only a later cluster file would tell it."""
+
+
+def _require_a_place(settings: OrchestratorSettings, state: State) -> None:
+    for machine, control in settings.machines.items():
+        if settings.name in control and may_be_removed(state, machine, settings.layout):
+            raise _NoPlaceError
 
 
 async def _ask_for_relief_while_of_no_use(leader: Leader, workers: Workers) -> None:

@@ -26,6 +26,7 @@ class OrchestratorSettings:
     """Each machine's processes of the control plane."""
     machines_for_nodes: tuple[str, ...] = ()
     removed_machines: tuple[str, ...] = ()
+    added_in: Mapping[str, str] = field(default_factory=dict)
     layout: str = "1"
     certificate_files: tuple[Path, ...] = ()
     claim_on_store: str = ""

@@ -7,6 +7,9 @@ was last seen to have applied. The roster is lost, or goes back in time, togethe
 A former seat must be heard until some roster shows that it was given up. The log beside that roster has
 every write that the seat acknowledged. A new seat counts once some roster lists it, and its member does not
 run until both others' rosters do. So one bad disk cannot hide a seat that has voted.
+
+If no present seat has ever had a leader, then at least two disks are lost, and the store with them. It is
+founded anew on the present seats, for a restore, and the former seats have no part in that.
 """
 
 import asyncio
@@ -43,6 +46,8 @@ async def ask_witness(seat: Seat, tls: Tls | None) -> MemberStanding:
 async def hear_witnesses(blueprint: Blueprint, tls: Tls | None) -> dict[Seat, MemberStanding]:
     """Return the standing of each seat that may vote. Raises `UnavailableError` unless all have answered."""
     heard = {seat: await ask_witness(seat, tls) for seat in map(blueprint.seat, blueprint.names(Role.STORE))}
+    if not any(standing.has_had_a_leader for standing in heard.values()):
+        return heard
     for seat in reversed(blueprint.former_seats):
         if may_be_taken(seat, blueprint, _rosters(heard)):
             heard[seat] = await ask_witness(last_on_its_disk(seat, blueprint), tls)

@@ -118,6 +118,8 @@ class Blueprint:
     """As in `Keys`. The web page's sessions depend on it: see `page_sessions.py`."""
     former_seats: tuple[Seat, ...] = ()
     """The same moves in full, oldest first, but for any that Tasuki 0.5.0 made."""
+    added_in: Mapping[str, str] = field(default_factory=dict)
+    """The layout that added each later machine. One that shows an earlier layout had the name before it."""
 
     @property
     def is_alone(self) -> bool:

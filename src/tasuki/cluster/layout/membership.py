@@ -10,7 +10,7 @@ Where the nodes run is no part of the layout. The leader keeps that: see `rollou
 import hashlib
 import itertools
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
 
 from tasuki.cluster.layout import rotation
@@ -39,7 +39,8 @@ def with_machine(blueprint: Blueprint, name: str, host: str, *, runs_nodes: bool
         removed_machines=tuple(each for each in blueprint.removed_machines if each != name),
     )
     probe = {name: next(_unused_ports(blueprint, name))} if runs_nodes else {}
-    return _labelled(replace(blueprint, probe_ports={**blueprint.probe_ports, **probe}))
+    blueprint = _labelled(replace(blueprint, probe_ports={**blueprint.probe_ports, **probe}))
+    return replace(blueprint, added_in={**blueprint.added_in, name: blueprint.layout})
 
 
 def with_control_moved(blueprint: Blueprint, names: Sequence[str], to: str) -> Blueprint:
@@ -50,8 +51,13 @@ def with_control_moved(blueprint: Blueprint, names: Sequence[str], to: str) -> B
     return _labelled(_moved(_next_layout(blueprint), names, to))
 
 
-def without_machine(blueprint: Blueprint, name: str, *, control_to: str | None = None) -> Blueprint:
-    """Remove a machine that runs no node. Its part of the control plane goes where there is least of it."""
+def without_machine(
+    blueprint: Blueprint, name: str, *, control_to: str | None = None, away: Collection[str] = ()
+) -> Blueprint:
+    """Remove a machine that runs no node. Its part of the control plane goes where there is least of it.
+
+    It goes to a machine that is `away` only if there is no other.
+    """
     _require_machine(blueprint, name)
     _require_no_nodes(blueprint, name)
     others = [each for each in blueprint.machines if each != name]
@@ -60,7 +66,7 @@ def without_machine(blueprint: Blueprint, name: str, *, control_to: str | None =
     processes = blueprint.processes.values()
     members = Counter(each.machine for each in processes if each.role is Role.STORE)
     load = Counter(each.machine for each in processes)
-    heir = control_to or min(others, key=lambda each: (members[each], load[each]))
+    heir = control_to or min(others, key=lambda each: (each in away, members[each], load[each]))
     changed = _moved(_next_layout(blueprint), list(blueprint.share(name)), heir)
     return _labelled(
         replace(
@@ -182,4 +188,4 @@ def _with_layout_and_nodes_of(last: Blueprint, from_file: Blueprint) -> Blueprin
     if from_file.layout != last.layout and from_file.secrets_number > last.secrets_number:
         raise ConflictError(rotation.OF_ANOTHER_LAYOUT)
     kept = "fabric", "processes", "probe_ports", "layouts", "removed_machines", "former_peers", "former_seats"
-    return replace(from_file, **{name: getattr(last, name) for name in kept})
+    return replace(from_file, **{name: getattr(last, name) for name in (*kept, "added_in")})

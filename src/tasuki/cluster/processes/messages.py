@@ -52,12 +52,16 @@ class Pipes(msgspec.Struct, frozen=True):
 
 
 class Life(msgspec.Struct, frozen=True):
-    """What a process was started as. `limits` are those of a switch's model."""
+    """What a process was started as. `limits` are those of a switch's model.
+
+    `known_hosts` are the machines whose certificates it trusts. Tasuki 0.7.0 did not note them.
+    """
 
     boot: str
     limits: tuple[int, ...] = ()
     secret_labels: tuple[str, ...] = ()
     layout: str = "1"
+    known_hosts: frozenset[tuple[str, str]] | None = None
 
 
 class InheritedProcesses(msgspec.Struct, frozen=True):

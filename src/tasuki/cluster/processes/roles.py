@@ -84,6 +84,7 @@ def _run_control(state: StateFolder, name: str) -> None:
             machines={machine: blueprint.control_on(machine) for machine in blueprint.machines},
             machines_for_nodes=tuple(blueprint.all_probe_ports()),
             removed_machines=blueprint.removed_machines,
+            added_in=blueprint.added_in,
             layout=blueprint.layout,
             clock_origin_us=blueprint.clock_origin_us or 0,
             certificate_files=tuple(

@@ -182,6 +182,14 @@ class Supervisor:
         knows_its_peers = self._share[name].role in (Role.STORE, Role.ORCHESTRATOR)
         return knows_its_peers and self._lives[name].layout != self.blueprint.layout
 
+    def machines_unknown_to(self, name: str) -> set[str]:
+        """Name the machines that were added after a process started, and whose certificates it refuses."""
+        known = self._lives[name].known_hosts
+        return set() if known is None else {machine for machine, _ in self._hosts() - known}
+
+    def _hosts(self) -> frozenset[tuple[str, str]]:
+        return frozenset((name, machine.host) for name, machine in self.blueprint.machines.items())
+
     def secret_labels(self) -> tuple[str, ...]:
         """Return the labels of the secrets in use here, by the process that is furthest behind."""
         for name, child in self._latest.items():
@@ -294,7 +302,11 @@ class Supervisor:
 
     async def _launch(self, name: str, restart_delay_s: float) -> None:
         life = Life(
-            secrets.token_hex(8), self._limits.get(name, ()), self.blueprint.labels(), self.blueprint.layout
+            secrets.token_hex(8),
+            self._limits.get(name, ()),
+            self.blueprint.labels(),
+            self.blueprint.layout,
+            self._hosts(),
         )
         self._keep_api_port(name)
         member = self._members.get(name)

@@ -36,6 +36,18 @@ class SupervisorReport:
     """The machines that the leader's own cluster file has removed."""
 
 
+def is_earlier(layout: str, *, than: str) -> bool:
+    """Compare two layouts' labels by the number with which each begins."""
+    first, second = (label.partition("-")[0] for label in (layout, than))
+    return (len(first), first) < (len(second), second)
+
+
+def may_be_removed(state: State, name: str, layout: str) -> bool:
+    """Say whether a machine with this layout is unknown to a cluster that has gone on to a later one."""
+    is_behind = any(is_earlier(layout, than=each.layout) for each in state.machines.values())
+    return is_behind and name not in state.machines
+
+
 def is_news(state: State, name: str, report: SupervisorReport) -> bool:
     known = state.machines.get(name)
     if outages.is_said_off(state, name) or not state.machines.keys().isdisjoint(report.removed):

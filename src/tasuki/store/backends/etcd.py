@@ -1,8 +1,9 @@
 """The store on etcd, under the key prefix `tasuki/`.
 
-A call that etcd took just before its leader failed hangs for many seconds. So deadlines are short, and
-a call moves on to the next member. That is safe because every call here can be repeated. A scan's answer may
-have any size, so its deadline is for a silence, and it takes as long as its bytes keep coming.
+A call that etcd took just before its leader failed hangs for many seconds. So deadlines are a few times
+what calls have lately taken, and a call moves on to the next member. That is safe because every call here can
+be repeated. A scan's answer may have any size, so its deadline is for a silence, and it takes as long as its
+bytes keep coming.
 
 etcd does not notice a flipped bit in a member's database, and each member decides a transaction on its own
 copy. So a read is accepted only if two members agree on it. A swap's result is read back in the same way,
@@ -17,6 +18,7 @@ cleared. The client that meets the alarm compacts the history, defragments each 
 """
 
 import asyncio
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -33,6 +35,8 @@ from tasuki.store.backends.interface import KEPT_FREE_BYTES, KeyRange, StoreWrit
 _PREFIX = etcd_sums.PREFIX
 _SHORTEST_DEADLINE_S = 0.4
 _LONGEST_DEADLINE_S = 3.0
+_USUAL_CALLS_IN_A_DEADLINE = 4
+"""A call that must first connect takes over twice as long as others, and each time-out ends a connection."""
 _SLOWEST_BYTES_PER_S = 1 << 20
 _PAGE_KEYS = 256
 _FEWEST_TO_OUTVOTE_ONE = 3
@@ -68,6 +72,7 @@ class EtcdStore:
         self._by_preference = self._members
         self._last_swapped: tuple[str, bytes] | None = None
         self._deadline_s = _SHORTEST_DEADLINE_S
+        self._usual_s = 0.0
         self._revision_to_compact = 0
         self._scans_under_way = 0
         self._quota = EtcdQuota(self._call)
@@ -175,13 +180,16 @@ class EtcdStore:
         """Try each member once, starting with the last that answered."""
         order, deadline_s, failures = self._by_preference, self._deadline_s, []
         for _ in self._members:
+            began_s = time.monotonic()
             try:
                 reply = await order[0].call(method, request, timeout_s=deadline_s + allowance_s)
             except UnavailableError as error:
                 failures.append(str(error))
                 order = _put_last(order, order[0])
             else:
-                self._note_answer(order if failures else self._by_preference)
+                self._note_answer(
+                    order if failures else self._by_preference, time.monotonic() - began_s - allowance_s
+                )
                 return reply
         raise self._note_failure(deadline_s, failures)
 
@@ -192,7 +200,9 @@ class EtcdStore:
         ask = partial(_ask_each, ranges, deadline_s + is_a_scan * _PAGE_ALLOWANCE_S, is_a_scan)
         for _ in self._members:
             asked = order[:needed]
+            began_s = time.monotonic()
             answers = await ask(asked, revision)
+            took_s = self._usual_s if is_a_scan else time.monotonic() - began_s
             found = [answer for answer in answers if isinstance(answer, _Found)]
             if len(found) < needed:
                 silent = 1 if found and answers[0] is found[0] else 0
@@ -206,15 +216,17 @@ class EtcdStore:
             if len(found) == needed and _agree(*found):
                 if all(each.fails_a_sum for each in found):
                     _require_agreement(found[0], await ask(order[needed:], found[0].revision))
-                self._note_answer(order if failures else self._by_preference)
+                self._note_answer(order if failures else self._by_preference, took_s)
                 return found[0]
             failures.append("Two members of etcd did not give the same answer.")
             order = _put_last(order, order[0])
         raise self._note_failure(deadline_s, failures)
 
-    def _note_answer(self, order: list[EtcdConnection]) -> None:
+    def _note_answer(self, order: list[EtcdConnection], took_s: float) -> None:
         self._by_preference = order
-        self._deadline_s = max(_SHORTEST_DEADLINE_S, self._deadline_s * 0.9)
+        self._usual_s += (min(max(0.0, took_s), self._deadline_s) - self._usual_s) / 8
+        needed_s = min(_LONGEST_DEADLINE_S, _USUAL_CALLS_IN_A_DEADLINE * self._usual_s)
+        self._deadline_s = max(_SHORTEST_DEADLINE_S, needed_s, self._deadline_s * 0.9)
 
     def _note_failure(self, deadline_s: float, failures: list[str]) -> UnavailableError:
         if any(_NO_SPACE in failure for failure in failures) and (

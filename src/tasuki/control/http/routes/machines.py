@@ -142,6 +142,8 @@ async def plan_software(name: str, software: api.Software, context: Context) -> 
 async def report_machine(name: str, said: api.MachineReport, context: Context) -> api.MachineOrders:
     """For supervisors, which report every second and are given their orders in return."""
     _require_not_removed(context, name)
+    if machines.is_earlier(said.layout, than=context.server.settings.added_in.get(name, "1")):
+        raise ConflictError(f"An earlier machine named {name} {api.REMOVED_MACHINE}")
     if name not in context.server.settings.machines:
         raise NotFoundError(f"The cluster has no machine named {name}.")
     chosen = {home.device_id: home.addresses for home in said.homes}
