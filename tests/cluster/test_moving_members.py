@@ -127,6 +127,15 @@ async def test_after_a_move_the_old_machine_is_not_missed_even_if_the_new_one_is
     assert await machines.all_have("early")
 
 
+async def test_a_store_that_is_lost_after_a_move_is_founded_anew(machines):
+    machines.power_off("abc")
+    for name, member in ("b", B), ("c", C):
+        shutil.rmtree(machines.up[name].state.disk(member))
+    machines.power_on("bcd", machines.moved)
+    await machines.write("restored")
+    assert await machines.all_have("restored")
+
+
 async def test_an_old_disk_is_not_admitted_on_the_word_of_a_machine_that_a_member_has_left(machines):
     machines.power_off("a")
     machines.power_on("d", machines.moved)

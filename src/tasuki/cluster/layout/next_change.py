@@ -28,7 +28,8 @@ def require_ready(present: Blueprint, changed: Blueprint, seen: SeenCluster) -> 
         if (heir := changed.processes[name].machine) in seen.away:
             raise ConflictError(f"Machine {heir} does not answer, so {name} cannot go there.")
     # The other members' restarts wait for a member that is down, so its move cannot wait for them.
-    mends_the_store = not moved.isdisjoint(seen.members_down)
+    lost = {name for name in present.names(Role.STORE) if present.seat(name).machine in seen.away}
+    mends_the_store = not moved.isdisjoint(seen.members_down | lost)
     for each in seen.machines:
         is_busy = each.layout != present.layout or (each.waiting_for and not mends_the_store)
         if is_busy and each.name in changed.machines.keys() - seen.away:

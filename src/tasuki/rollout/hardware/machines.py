@@ -44,7 +44,8 @@ def is_earlier(layout: str, *, than: str) -> bool:
 
 def may_be_removed(state: State, name: str, layout: str) -> bool:
     """Say whether a machine with this layout is unknown to a cluster that has gone on to a later one."""
-    is_behind = any(is_earlier(layout, than=each.layout) for each in state.machines.values())
+    heard = (each for each in state.machines.values() if each.changed_s)  # Not those of a backup.
+    is_behind = any(is_earlier(layout, than=each.layout) for each in heard)
     return is_behind and name not in state.machines
 
 

@@ -1,0 +1,13 @@
+# A removed machine took the lead
+
+**Seen.** A dead machine was removed, repaired, and booted with its old file while nobody led. It led, and was never refused.
+
+**Cause.** Only a leader's cluster file knew of the removal, and this leader had the old one.
+
+**Fix.** An orchestrator resigns, and stands back for 5 s, if the store knows a later layout and does not know its machine. The next leader refuses that machine.
+
+**Test.** `tests/cluster/test_replacing_machines.py`.
+
+**Cost.** Its bid costs one short term. If its name has since gone to a new machine, it can still lead while nobody else does.
+
+**Found by.** A model that wrote none of the code.
