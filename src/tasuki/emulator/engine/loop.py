@@ -2,17 +2,17 @@
 
 from array import array
 from collections.abc import Iterable, Mapping
+from operator import attrgetter
 
 from tasuki.emulator.engine import _native
 from tasuki.emulator.engine.segment import Runner
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.kept_counts import KeptCounts
-from tasuki.forwarding.packets import NO_TAG, GroupExit, IngressRule, Records, Rule
+from tasuki.forwarding.packets import NO_OUTLET, NO_TAG, GroupExit, IngressRule, Records, Rule, pack_exit
 from tasuki.system.program_clock import PROGRAM_CLOCK
 
 _VNI_KEY = 1 << 24
-_NO_OUTLET = -1
-_NO_ROUTE = GroupExit(_NO_OUTLET, 0)
+_packed = attrgetter("packed")
 
 
 def set_clock_origin(origin_us: int) -> None:
@@ -53,9 +53,12 @@ class NativeLoop:
         machine = rule.runner.machine if rule.runner else None
         if machine and rule.allowance:
             machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s, rule.allowance.packet_s)
-        sources, exits = _words(rule.sources), _exits(rule.exits)
+        sources, exits = (
+            _words(rule.sources),
+            b"".join([*map(_packed, rule.shared_exits), _exits(rule.exits)]),
+        )
         limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
-        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits, rule.holder)
+        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, NO_OUTLET, 0, *limits, rule.holder)
         self._keep_counts(tag, tag)
         if rule.ways_out is not None:
             self._loop.set_ways_out(tag, _exits(dict(enumerate(rule.ways_out))))
@@ -158,7 +161,7 @@ class NativeLoop:
         return _native.sort_batch_by_marks(records, origins)
 
     def take_counts(self) -> list[tuple[int, int, int]]:
-        """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""
+        """A tag and event come more than once if a rule was replaced."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []
         return counts
 
@@ -168,8 +171,4 @@ def _words(numbers: Iterable[int]) -> bytes:
 
 
 def _exits(exits: Mapping[int, GroupExit | None]) -> bytes:
-    words: list[int] = []
-    for group, first in exits.items():
-        for exit_ in (first or _NO_ROUTE).with_backups():
-            words += (group, exit_.outlet, exit_.tag, exit_.most_bytes, 0, 0)
-    return _words(words)
+    return b"".join(map(pack_exit, exits, exits.values()))

@@ -20,6 +20,8 @@ def forget_versions(state: State, deployment: Deployment) -> None:
     generations = state.generations_of(deployment.id)
     running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
     in_use = {release.version for release in running if release}
+    if serving := state.release(deployment.serving):  # The next edit is to have those writes.
+        in_use.update(each.number for each in amendments_after(state, deployment.id, serving.version))
     earlier, kept = None, _kept(state, deployment.id)
     most, substantial = deployment.kept_versions, [each for each in kept if not each.is_cosmetic]
     staying = in_use.union(version.number for version in (*kept[-most:], *substantial[-most:]))
@@ -51,37 +53,34 @@ def skip_numbers(state: State, deployment: Deployment, *, through: int) -> None:
     state.versions[latest] = replace(state.versions[latest], forgotten_through=through)
 
 
-def number_after(deployment: Deployment, version: Version) -> int:
-    """Return the number of the version that followed this one."""
-    is_before_a_restore = version.number < deployment.reverted_version <= version.forgotten_through
-    return (deployment.reverted_version if is_before_a_restore else version.number) + 1
-
-
-def pass_over(state: State, deployment: str, origin: int, last_ranks: str) -> list[Version]:
+def pass_over(state: State, deployment: str, origin: int) -> list[Version]:
     """Record in a draft that the latest version starts from `origin`, and return the versions in between.
 
-    Those have discarded no row after all, so an undo must bring none back. **Each keeps the record of
-    its rows' order, and of the rows that a held undo gave it**. The versions after it have noted those,
-    and `last_ranks` has them for the last.
+    Those have discarded no row after all, so an undo must bring none back.
     """
     since = [each for each in _kept(state, deployment) if each.number >= origin]
     for version, following in pairwise(since):
-        if last_ranks and version.number > origin and not version.ranked_by:
-            later = set_aside_after(state, deployment, version.number, through=since[-2].number)
-            version = replace(version, ranked_by=(*reversed(later), last_ranks))
+        if version.number > origin:
+            version = replace(version, set_aside="", is_passed_over=True)
         state.versions[version_key(deployment, version.number)] = replace(
-            version,
-            set_aside=version.set_aside if version.number == origin else "",
-            forgotten_through=following.number - 1,
-            forgotten_set_aside=(),
+            version, forgotten_through=following.number - 1, forgotten_set_aside=()
         )
     return [each for each in since[:-1] if each.number > origin]
 
 
-def set_aside_after(state: State, deployment: str, number: int, *, through: int) -> list[str]:
-    """Name what the versions after `number` have set aside, the latest first."""
+def set_aside_after(state: State, deployment: str, number: int, *, through: int) -> list[tuple[int, str]]:
+    """List what the versions after `number` have set aside, each with its number, the latest first."""
     found = (each for version in _kept(state, deployment) for each in version.set_aside_by_number.items())
-    return [blob for later, blob in sorted(found, reverse=True) if number < later <= through]
+    return [(later, blob) for later, blob in sorted(found, reverse=True) if number < later <= through]
+
+
+def amendments_after(state: State, deployment: str, number: int) -> list[Version]:
+    """List the later versions whose settings a controller has written, oldest first."""
+    return [
+        each
+        for each in _kept(state, deployment)
+        if each.number > number and (each.amends or each.amended_sets)
+    ]
 
 
 def accounts_for_all_after(state: State, deployment: str, number: int, *, through: int) -> bool:

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field, replace
 
 from tasuki.errors import UnavailableError
 from tasuki.forwarding import Register
-from tasuki.rollout.model.deployment_records import Build, Deployment, KeptFiles
+from tasuki.rollout.model.deployment_records import Build, Deployment
 from tasuki.rollout.model.state import State, version_key
 from tasuki.shards import Sharding
 
@@ -39,16 +39,9 @@ class Inheritance:
     """For an undo, the `given_presets` of the version that it restores. See also `amends`."""
     entries_of: int = 0
     """The version whose entries, settings and key changes it starts from."""
-    stranded_in: int | None = None
-    """The version that serves, if it may have writes that version `entries_of` has no place for."""
     amends: bool = False
     """Whether it only adds settings to the latest version, whose presets are then the `restored_presets`."""
-    is_held: bool = False
-    """Whether a pause holds the latest version back."""
-    kept_files: KeptFiles = field(default_factory=dict)
-    """Those of version `entries_of`, if a pause holds it back."""
-    restored_files: KeptFiles = field(default_factory=dict)
-    """For an undo, the `kept_files` of a restored version that was only ever held."""
+    has_a_file: bool = True
 
     @classmethod
     def of(cls, build: Build) -> "Inheritance":
@@ -68,14 +61,18 @@ class Inheritance:
 
 
 def inheritance_of_next(
-    state: State, deployment: Deployment | None, restores: int | None = None, *, amends: bool = False
+    state: State,
+    deployment: Deployment | None,
+    restores: int | None = None,
+    *,
+    amends: bool = False,
+    has_a_file: bool = True,
 ) -> Inheritance:
     """Return what a deployment's next version would take over, if it were acknowledged now.
 
-    Rows are read and written in the latest version, so they come from there. The exception is a controller's
-    config that is saved and not committed: an edit replaces it, and starts from the rows that serve. So does
-    an undo of all the versions that a pause holds back. Any other edit takes from the version that serves
-    what the latest one has no place for.
+    Entries come from the version that serves, which gets every write. They come from the latest version only
+    if none serves, if a clearing is owed, or if a controller's version overtakes it. That version brings no
+    file, and so must not take away the one that is rolling out.
 
     A clearing that a controller has committed is owed through any pause or save, and only an undo calls it
     off.
@@ -84,46 +81,31 @@ def inheritance_of_next(
         return Inheritance()
     serving, latest = state.release(deployment.serving), state.target(deployment)
     inheritance = Inheritance.of(serving.build) if serving else Inheritance()
-    entries_of, epoch = latest.version, latest.build.counter_epoch
-    restored = state.versions.get(version_key(deployment.id, restores or 0))
-    waiting = state.versions.get(version_key(deployment.id, latest.version))
+    epoch, restored = (
+        latest.build.counter_epoch,
+        state.versions.get(version_key(deployment.id, restores or 0)),
+    )
     if restored:
         is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
         epoch = restored.counter_epoch if is_saved_again else inheritance.counter_epoch
-        if serving and deployment.paused and not is_saved_again:
-            entries_of = serving.version
     elif serving and deployment.paused and epoch > inheritance.counter_epoch >= deployment.committed_epoch:
-        entries_of, epoch = serving.version, inheritance.counter_epoch
-    if epoch > inheritance.counter_epoch:
+        epoch = inheritance.counter_epoch
+    if clears := epoch > inheritance.counter_epoch:
         inheritance = Inheritance(counter_epoch=epoch)
-    elif serving and waiting and entries_of != serving.version:
-        if deployment.paused:
-            inheritance = replace(inheritance, stranded_in=serving.version, kept_files=waiting.kept_files)
-        elif waiting.strands_writes and waiting.carries_writes:
-            inheritance = replace(inheritance, stranded_in=serving.version)
-    is_held = bool(deployment.paused and serving and serving.version != latest.version)
-    inheritance = replace(inheritance, entries_of=entries_of, is_held=is_held)
-    if restored and restored.number not in _settled_versions(state, deployment, inheritance):
-        inheritance = replace(inheritance, restored_files=restored.kept_files)
+    # Tasuki 0.3.0 forgot even the record of a version that still served.
+    origin = state.versions.get(version_key(deployment.id, serving.version)) if serving else None
+    builds_on_latest = amends or not (has_a_file or deployment.paused) or (clears and not restored)
+    entries_of = latest.version if origin is None or builds_on_latest else origin.number
     restored_presets = restored.given_presets if restored else None
     if amends:  # The latest version may be an undo that has not flipped.
         restored_presets = latest.build.given_presets
-    return replace(inheritance, restored_presets=restored_presets, amends=amends)
-
-
-def _settled_versions(state: State, deployment: Deployment, inheritance: Inheritance) -> set[int]:
-    """Return the versions whose kept rows count as written for the next one."""
-    serving = state.release(deployment.serving)
-    settled = {serving.version} if serving else set()
-    return settled if inheritance.kept_files else settled | {inheritance.entries_of}
-
-
-def settle_kept_rows(state: State, deployment: Deployment, inheritance: Inheritance) -> None:
-    """Record in a draft which versions' kept rows an edit has taken for written, as any undo then must."""
-    for number in _settled_versions(state, deployment, inheritance):
-        key = version_key(deployment.id, number)
-        if (version := state.versions.get(key)) and version.kept_files:
-            state.versions[key] = replace(version, kept_files={})
+    return replace(
+        inheritance,
+        entries_of=entries_of,
+        restored_presets=restored_presets,
+        amends=amends,
+        has_a_file=has_a_file,
+    )
 
 
 def require_inheritance(state: State, name: str, restores: int | None, expected: Inheritance | None) -> None:
@@ -131,5 +113,10 @@ def require_inheritance(state: State, name: str, restores: int | None, expected:
     deployment = state.named(name)
     if expected is None or deployment is None:
         return
-    if inheritance_of_next(state, deployment, restores, amends=expected.amends) != expected:
+    if (
+        inheritance_of_next(
+            state, deployment, restores, amends=expected.amends, has_a_file=expected.has_a_file
+        )
+        != expected
+    ):
         raise InheritanceChangedError(f"The rollout of {name} went on during this edit. Send it again.")
