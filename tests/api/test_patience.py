@@ -7,6 +7,7 @@ import pytest
 
 from tasuki.client.transport import HttpRequest, Transport
 from tasuki.errors import UnavailableError
+from tests.support.known_issues import KnownIssueError, known_issue
 
 
 def send(monkeypatch, answer) -> bytes:
@@ -69,3 +70,11 @@ def test_a_listing_goes_on_where_the_last_leader_broke_it_off():
 def test_a_listing_never_joins_two_answers_that_differ(changed):
     with pytest.raises(UnavailableError, match="has changed"):
         lines_across_a_break([changed])
+
+
+@known_issue("The next leader cannot list the rows of an earlier revision.")
+def test_a_listing_outlasts_a_change_of_leader_and_a_write():
+    try:
+        assert lines_across_a_break([b"later head\none\ntwo"])[-1] == b"two"
+    except UnavailableError as error:
+        raise KnownIssueError from error
