@@ -287,9 +287,11 @@ class RegisterWorld(World):
         self._pass(BACK_WITHIN_S + ON_ITS_WAY_S)
         sent = self._sent_between(self.now_s - ON_ITS_WAY_S - 1, self.now_s - ON_ITS_WAY_S)
         # Copies can fill a link, and that is no failure. Only a deployment's own queue excuses its packets.
-        missing = {packet.deployment for packet in sent if not packet.delivered}
-        for _ in range(min(map(self.wiring.longest_queue_turns, missing), default=0) // TURNS_PER_TICK):
-            self.tick(lambda: None)
+        # A packet joins that queue once in each of its passes.
+        for _ in range(max((packet.passes for packet in sent if not packet.delivered), default=0)):
+            missing = {packet.deployment for packet in sent if not packet.delivered}
+            for _ in range(min(map(self.wiring.longest_queue_turns, missing), default=0) // TURNS_PER_TICK):
+                self.tick(lambda: None)
         self._expect_delivered(sent, PROGRESS, "there is no leader, but every node and link works again")
 
     def _check_nothing_lost_or_reordered(self, packets: list[Packet]) -> None:
