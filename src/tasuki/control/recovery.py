@@ -216,12 +216,15 @@ def _possible_losses(state: State) -> Iterator[LostBlob]:
             yield LostBlob(
                 digest, message, vital=kept.number in (deployment.version, deployment.live_version)
             )
-        files = {kept.submitted, kept.file, *kept.kept_files}
+        files = {kept.submitted, kept.file}
         for digest in files - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
             yield LostBlob(digest, message, vital=False)
         if kept.given_presets:
             message = f"The record of the presets of version {kept.number} of {deployment.name} is damaged."
             yield LostBlob(kept.given_presets, message, vital=False)
+        for digest in filter(None, (kept.own_rows, kept.ranks)):
+            message = f"The record of the rows of version {kept.number} of {deployment.name} is damaged."
+            yield LostBlob(digest, message, vital=False)
         for number, digest in kept.set_aside_by_number.items():
             message = f"The rows that version {number} of {deployment.name} discarded are damaged."
             yield LostBlob(digest, message, vital=False)

@@ -20,6 +20,7 @@ from tasuki.control.persistence import (
     old_splits,
     old_strings,
     old_types,
+    old_writes,
     schema,
 )
 from tasuki.control.persistence.conversion import BlobStore, Conversion
@@ -54,7 +55,10 @@ _STEPS_TO_7: list[Step] = [
     old_splits.note_wrong_splits,
 ]
 
-_STEPS_TO_8: list[Step] = []
+_STEPS_TO_8: list[Step] = [
+    old_writes.record_writes,
+    old_writes.record_value_sets,
+]
 
 FAULT = "conversion_failed"
 """The kind of the event that says that a step has failed."""
