@@ -213,14 +213,11 @@ class ReturningWorld(World):
     def _may_be_stale(self, register: str, out: set[str]) -> bool:
         """Says whether two of its three voters are out, and the third cannot know what they have decided.
 
-        A leader does without a holder that is dead, so one of the two must be a holder that lives. One that
-        has lost all its links to other switches is out, as one is whose links are cut.
+        A leader does without a holder that is dead, so one of the two must be a holder that lives.
         """
         stamps = {name: process.machine.stamp(register) for name, process in self.wiring.processes.items()}
         latest = max(stamps.values())
         voters = self._voters.get((register, latest.generation), ())
-        working = self.fabric.switches.keys() - out
-        out = out | {name for name in voters[:2] if working.isdisjoint(self.fabric.neighbours[name])}
         holders_left = stamps.keys() - out - set(voters[2:])
         has_won = latest.is_unpaired and any(stamps[name] == latest for name in holders_left)
         has_a_silent_holder = any(name in out and name in stamps for name in voters[:2])
