@@ -248,9 +248,50 @@ def test_the_guard_undoes_an_edit_after_which_the_traffic_stops_though_nobody_wa
         )
     )
     assert ("fell by more than 90%" in event.message) == (state == "undone")
+    rig.client.wait_for_guard("acme.app", 2)
     _, edited, *undos = rig.client.versions("acme.app")
     assert (edited.guard.state, edited.is_rejected) == (state, state == "undone")
     assert [each.author for each in undos] == ["acme"] * (state == "undone")
+
+
+def test_the_guard_blames_no_edit_that_hosts_cannot_see_for_traffic_that_ends(rig):
+    rig.deploy("unseen", vni := rig.vni(), **FIREWALL)
+    with sending(rig, vni, REQUEST, REQUEST, REQUEST):
+        guarded_edit(rig, "unseen", body(vni, **firewall.with_web_marked(FIREWALL, 10)), watch_s=0.5)
+        assert rig.client.wait_for_guard("unseen", 2).state == "passed"
+        guarded_edit(rig, "unseen", body(vni, **firewall.with_web_marked(FIREWALL, 10)), watch_s=2)
+    assert rig.client.wait_for_guard("unseen", 3).state == "passed"
+
+
+def test_the_guard_says_undone_only_once_its_undo_serves(rig):
+    client, vni = rig.client, rig.vni()
+    rig.deploy("held", vni, **FIREWALL)
+    with sending(rig, vni, REQUEST) as silent:
+        version = guarded_edit(rig, "held", body(vni, **BROKEN), watch_s=20)
+        silent.set()  # No verdict comes before the pause.
+        client.wait_until_live("held", version)
+        client.pause("held")
+        silent.clear()
+        expect_failure(rig, "held", version, "Version 3 would undo the edit, but someone has paused")
+    assert client.versions("held")[1].guard.state == "not_undone"
+    client.resume("held")
+    assert client.wait_for_guard("held", version).state == "undone"
+    assert client.deployment("held").reachable_version == 3
+
+
+def test_the_guard_does_not_count_the_time_for_which_a_rack_is_down(tmp_path):
+    with running_rig(tmp_path / "state") as rig:
+        client, vni = rig.client, rig.vni()
+        rig.deploy("app", vni, **FIREWALL)
+        with sending(rig, vni, REQUEST, REQUEST, REQUEST):
+            edit = body(vni, **firewall.with_web_marked(FIREWALL, 10))
+            client.apply("app", edit, undo_if_drops=20, undo_if_traffic_falls=60, watch_s=4)
+            client.wait_until_live("app", 2)
+            rig.cluster.signal(signal.SIGSTOP, RACKS[1])
+            eventually(lambda: client.deployment("app").drops.get("no_path", 0) > 2500)
+            assert client.versions("app")[1].guard.state == "watching"
+            rig.cluster.signal(signal.SIGCONT, RACKS[1])
+            assert client.wait_for_guard("app", 2).state == "passed"
 
 
 def test_an_edit_that_breaks_checksums_is_found_before_any_packet_meets_it(rig, tmp_path):

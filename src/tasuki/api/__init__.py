@@ -109,6 +109,7 @@ from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
 from tasuki.api.tokens import NewToken, Token, TokenRequest, TokenRole
 from tasuki.api.trials import (
     LONGEST_SAMPLING_S,
+    FAILURE_DROPS,
     MOST_REPLAYED_PACKETS,
     OWN_DROPS,
     USUAL_FALL_PERCENT,
@@ -126,6 +127,7 @@ from tasuki.api.trials import (
 
 __all__ = [
     "LONGEST_SAMPLING_S",
+    "FAILURE_DROPS",
     "MOST_REPLAYED_PACKETS",
     "NAME_PATTERN",
     "OWN_DROPS",

@@ -10,6 +10,8 @@ from tasuki.api.programs import CarriedValue, Value
 MOST_REPLAYED_PACKETS = 10_000
 OWN_DROPS = ("program", "no_such_port", "too_many_passes")
 """The reasons for a drop that are the program's own doing."""
+FAILURE_DROPS = ("no_path", "switch_failure", "link_overload", "fabric_overload")
+"""The reasons for a drop that are a failure or an overload of the fabric."""
 USUAL_SAMPLING_S, LONGEST_SAMPLING_S = 2.0, 30.0
 USUAL_WATCH_S, USUAL_FALL_PERCENT = 5.0, 90.0
 
@@ -79,6 +81,8 @@ class Verdicts(Document):
     dropped: int
     """By the program's own doing: as `program`, `no_such_port` or `too_many_passes`."""
     delivered: int = 0
+    lost: int = 0
+    """To the fabric: as `no_path`, `switch_failure`, `link_overload` or `fabric_overload`."""
 
 
 GuardState = Literal["watching", "passed", "undoing", "undone", "not_undone", "overtaken", "blind"]
@@ -94,7 +98,10 @@ class GuardTally(Document):
 
 
 class Guard(Document):
-    """The watch over a version. It is `blind` if the nodes did not answer for a minute."""
+    """The watch over a version. It is `blind` if it lacks a whole reading of either version.
+
+    It is `undoing` until its undo serves, and `not_undone` for as long as a pause holds that undo back.
+    """
 
     state: GuardState
     before: GuardTally

@@ -13,17 +13,12 @@ class GuardedEdit:
         """Wait for the verdict on a version that has gone live. Return it as JSON keys and as text."""
         name, client = self._name, self._session.client
         with self._session.progress(f"{name}: watching version {number}"):
-            guard = client.wait_for_guard(name, number, timeout_s=self._watch_s + self._timeout_s)
+            guard = client.wait_for_guard(name, number, timeout_s=self._watch_s + 2 * self._timeout_s)
         if guard is None:
             return {"guard": None}, "It is the first version, so there is none to compare it with."
         self._failure = guard.outcome
-        if undo := guard.undone_by_version:
-            self._failure += f" Version {undo} undoes the edit"
-            if client.deployment(name).state == "paused":
-                self._failure += ", but someone has paused the rollout. Run `tasuki rollout resume`."
-            else:
-                self._session.wait_until_live(name, undo, self._timeout_s)
-                self._failure += ", and is live."
+        if guard.state == "undone":
+            self._failure += f" Version {guard.undone_by_version} undoes the edit, and is live."
         return {"guard": guard}, guard.findings
 
     def raise_if_failed(self) -> None:

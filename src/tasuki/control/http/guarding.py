@@ -5,6 +5,8 @@ So it outlives its client and its leader. **It undoes only its own version:** th
 """
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from dataclasses import replace
 from functools import partial
 
@@ -19,6 +21,7 @@ from tasuki.errors import TasukiError, UnavailableError
 from tasuki.rollout import Deployment, Requester, Situation, State, Version, version_key
 from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.indexed import mapped
+from tasuki.rollout.model.predecessors import sound_predecessors
 from tasuki.rollout.model.retention import owner_of_author
 
 _LOOK_EVERY_S = 0.2
@@ -39,21 +42,40 @@ async def carry_out_guards(server: ServerContext, leader: Leader) -> None:
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             running, state = {key: task for key, task in running.items() if not task.done()}, leader.state
-            for key in _open_guards(state.versions).keys() - running.keys():
-                version = state.versions[key]
+            guards = _open_guards(state.versions)
+            for key in guards.keys() - running.keys():
+                version, guard = state.versions[key], guards[key]
                 deployment = state.deployments[version.deployment]
-                if (
-                    deployment.target
-                    and (deployment.reachable_version or deployment.live_version or 0) >= version.number
-                ):
+                serves = deployment.reachable_version or deployment.live_version or 0
+                if deployment.target and serves >= version.number:
                     running[key] = tasks.create_task(_take_a_step(server, leader, deployment, version))
+                elif deployment.target and serves != guard.before.version:
+                    running[key] = tasks.create_task(_measure_again(leader, deployment, version, guard))
+
+
+@contextlib.asynccontextmanager
+async def _containing_faults(deployment: Deployment) -> AsyncIterator[None]:
+    """A fault stays with its guard, which takes the same step again."""
+    try:
+        yield
+    except Exception as error:
+        if not isinstance(error, UnavailableError):
+            log.exception("a guard failed", deployment=deployment.id)
+        await asyncio.sleep(_TRY_AGAIN_AFTER_S)
+
+
+async def _measure_again(leader: Leader, deployment: Deployment, version: Version, guard: GuardRecord) -> None:
+    """Another version has come to serve since the edit was sent, and the edit must be compared with it."""
+    async with _containing_faults(deployment):
+        if before := await watching.measure_predecessor(leader, deployment, version.number):
+            guard = replace(guard, before=before, is_unseen_by_hosts=False)
+            await leader.change(partial(_note, replace(version, guard=guard)))
 
 
 async def _take_a_step(
     server: ServerContext, leader: Leader, deployment: Deployment, version: Version
 ) -> None:
-    """A fault stays with its guard, which takes the same step again."""
-    try:
+    async with _containing_faults(deployment):
         if (guard := version.guard) and guard.state == "watching":
             guard = await watching.watch(leader, deployment, version.number, guard)
             version = replace(version, guard=guard)
@@ -61,10 +83,6 @@ async def _take_a_step(
         if guard and guard.state == "undoing":
             guard = await _undo(server, leader, deployment, version, guard)
             await leader.change(partial(_note, replace(version, guard=guard)))
-    except Exception as error:
-        if not isinstance(error, UnavailableError):
-            log.exception("a guard failed", deployment=deployment.id)
-        await asyncio.sleep(_TRY_AGAIN_AFTER_S)
 
 
 async def _undo(
@@ -73,11 +91,7 @@ async def _undo(
     """Go back to what served before, as the version's author would."""
     state, number, owner = leader.state, version.number, owner_of_author(version.author)
     kept = sorted(state.versions.of(deployment.id).values(), key=lambda each: each.number)
-    served = [
-        each.number
-        for each in kept
-        if each.number < number and (each.flipped_s or each.live_s or each.amends)
-    ]
+    served = sound_predecessors(kept, number)
     later = [each.number for each in kept if each.number > number]
 
     def not_undone(why: str) -> GuardRecord:
@@ -95,7 +109,7 @@ async def _undo(
     caller = Requester(version.author, owner if rights else None, rights)
     context = RequestContext(caller, server, leader, FreshSituation(), leader.situation().now_s, token="")
     try:
-        undo = await restore_version(deployment.name, served[-1], context, base_version=number, reject=True)
+        undo = await restore_version(deployment.name, served[-1].number, context, base_version=number, reject=True)
     except UnavailableError:
         raise
     except TasukiError as error:
@@ -108,7 +122,7 @@ def _note(judged: Version, given: Situation) -> State:
     if guard and (version := situation.state.versions.get(key)):
         situation.state.versions[key] = replace(version, guard=guard)
         if not guard.is_open:
-            undo = f"Version {guard.undone_by_version} undoes the edit." if guard.undone_by_version else ""
+            undo = f"Version {guard.undone_by_version} is to undo the edit." if guard.undone_by_version else ""
             kind = "guard_passed" if guard.state == "passed" else "guard_failed"
             message = " ".join(filter(None, (guard.outcome, undo, guard.findings)))
             situation.record(kind, message, deployment=judged.deployment, version=judged.number)

@@ -204,4 +204,5 @@ async def read_verdicts(leader: Leader, deployment: Deployment) -> api.Verdicts:
         packets=sum(each.get(kind, 0) for each in counts.values() for kind in ("entered", "replicated")),
         dropped=sum(each.get(reason, 0) for each in counts.values() for reason in api.OWN_DROPS),
         delivered=sum(each.get("delivered", 0) for each in counts.values()),
+        lost=sum(each.get(reason, 0) for each in counts.values() for reason in api.FAILURE_DROPS),
     )

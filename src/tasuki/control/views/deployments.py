@@ -243,10 +243,26 @@ def drops(situation: Situation, counts: DeploymentCounts, tenant: str | None) ->
 
 def versions(state: State, shown: Deployment) -> list[api.Version]:
     kept = state.versions.of(shown.id).values()
-    return [_version(version) for version in sorted(kept, key=lambda v: v.number)]
+    return [_version(shown, version) for version in sorted(kept, key=lambda v: v.number)]
 
 
-def _version(version: Version) -> api.Version:
+def _guard(shown: Deployment, version: Version) -> api.Guard | None:
+    """The record says `undone` once the undo is acknowledged. That is true only when the undo serves."""
+    if version.guard is None:
+        return None
+    guard = api.Guard.model_validate(version.guard)
+    if guard.state != "undone" or (shown.reachable_version or shown.live_version or 0) > version.number:
+        return guard
+    if not shown.paused:
+        return guard.model_copy(update={"state": "undoing"})
+    outcome = (
+        f"{guard.outcome} Version {guard.undone_by_version} would undo the edit, but someone has paused the"
+        " rollout. Run `tasuki rollout resume`."
+    )
+    return guard.model_copy(update={"state": "not_undone", "outcome": outcome})
+
+
+def _version(shown: Deployment, version: Version) -> api.Version:
     return api.Version(
         number=version.number,
         author=version.author,
@@ -260,7 +276,7 @@ def _version(version: Version) -> api.Version:
         has_served=version.flipped_s is not None or version.live_s is not None,
         is_a_write=version.amends,
         is_rejected=version.is_rejected,
-        guard=api.Guard.model_validate(version.guard) if version.guard else None,
+        guard=_guard(shown, version),
         is_cosmetic=version.is_cosmetic,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),

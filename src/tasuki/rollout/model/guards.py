@@ -13,17 +13,36 @@ GuardState = Literal["watching", "passed", "undoing", "undone", "not_undone", "o
 
 @dataclass(frozen=True, slots=True)
 class WatchedCounts:
-    """What one version did while it was watched."""
+    """What one version did while it was watched.
+
+    `outages` names what was failing in the fabric meanwhile. Release 0.7.0 recorded no `version`.
+    """
 
     watched_s: float = 0.0
     packets: int = 0
     dropped: int = 0
     delivered: int = 0
+    version: int | None = None
+    outages: frozenset[str] = frozenset()
+
+    def plus(self, later: "WatchedCounts") -> "WatchedCounts":
+        return WatchedCounts(
+            self.watched_s + later.watched_s,
+            self.packets + later.packets,
+            self.dropped + later.dropped,
+            self.delivered + later.delivered,
+            later.version,
+            self.outages | later.outages,
+        )
 
     @property
     def dropped_percent(self) -> float:
         """A packet may enter just before a reading and be dropped just after it, so 100 is a cap."""
         return 100 * self.dropped / max(self.packets, self.dropped, 1)
+
+    @property
+    def delivered_share(self) -> float:
+        return self.delivered / self.packets if self.packets else 1.0
 
     @property
     def delivered_pps(self) -> float:
@@ -45,6 +64,8 @@ class GuardRecord:
     state: GuardState = "watching"
     outcome: str = ""
     undone_by_version: int | None = None
+    is_unseen_by_hosts: bool = False
+    """Whether the edit changes no port and no sampled packet, so that it cannot have made hosts send less."""
 
     @property
     def is_open(self) -> bool:
@@ -66,7 +87,9 @@ class GuardRecord:
         if self._excess > 0:
             return f"The drops of {name} rose by more than {self.most_rise:g}% of its packets."
         has_rates = before.delivered >= FEWEST_FOR_A_RATE and after.watched_s >= self.watch_s
-        if has_rates and after.delivered_pps < (1 - self.most_fall / 100) * before.delivered_pps:
+        least = 1 - self.most_fall / 100
+        may_be_its_doing = not self.is_unseen_by_hosts or after.delivered_share < least * before.delivered_share
+        if has_rates and may_be_its_doing and after.delivered_pps < least * before.delivered_pps:
             return f"The traffic that {name} delivers fell by more than {self.most_fall:g}%."
         return None
 

@@ -254,13 +254,13 @@ async def trace_document(
     packet = api.TraceRequest(port=port, frame=frames.from_hex(frame).hex())
     wanted, document = await read_document(context, name, await sent_deployment(request), is_sent=True)
     known = wanted.own_deployment(context.leader.state)
-
-    async def stop_before_splitting(with_entries: EditDocument) -> EditDocument:
-        return with_entries
-
-    document = await _unless_refused(context, wanted, replace(document, trial=stop_before_splitting))
+    document = await _unless_refused(context, wanted, replace(document, trial=_stop_before_splitting))
     encoded = await inspection.trace_document(context.leader, known, document, packet, context.tenant)
     return Response(encoded, media_type="application/json")
+
+
+async def _stop_before_splitting(with_entries: EditDocument) -> EditDocument:
+    return with_entries
 
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
@@ -354,16 +354,22 @@ async def _guarded(
         raise ConflictError(
             f"The rollout of {known.name} is paused, so a new version could not be watched. Nothing was sent."
         )
+    keeps_its_ports = wanted.service == leader.state.target(known).chain.service
     before, sample = await watching.measure_before(leader, known, context.packet_counts()[known.id], tenant)
+    wanted = replace(wanted, arrived_s=leader.situation().now_s)
+    replay = None
+    if sample.packets:
+        tried = await dry_run(leader, wanted, replace(document, trial=_stop_before_splitting))
+        if isinstance(tried.outcome, EditDocument):
+            replay = await watching.replay_edit(leader, known, sample, tenant, tried.outcome)
 
     async def try_out(with_entries: EditDocument) -> object:
         refusal = await document.trial(with_entries) if document.trial else None
-        return refusal or await watching.refusal_for_checksums(
-            leader, known, guard, sample, tenant, with_entries
-        )
+        return refusal or (watching.refusal_for_checksums(replay, guard) if replay else None)
 
-    wanted = replace(wanted, guard=replace(guard, before=before), arrived_s=leader.situation().now_s)
-    return wanted, replace(document, trial=try_out)
+    is_unseen = replay is not None and replay.live_version == before.version and not replay.changed
+    guard = replace(guard, before=before, is_unseen_by_hosts=is_unseen and keeps_its_ports)
+    return replace(wanted, guard=guard), replace(document, trial=try_out)
 
 
 async def submit_version(
