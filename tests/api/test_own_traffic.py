@@ -2,7 +2,9 @@
 
 import json
 import re
+import signal
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -11,9 +13,9 @@ from tasuki.client import Client
 from tasuki.errors import ForbiddenError, NotFoundError
 from tasuki.net import frames
 from tests.api.test_monitoring import samples_of
-from tests.api.test_trials import DROPPED, FIREWALL, MARKED, REQUEST, sending
+from tests.api.test_trials import DROPPED, FIREWALL, MARKED, REQUEST, last_row, sending
 from tests.support import p4runtime
-from tests.support.cluster import body
+from tests.support.cluster import RACKS, body, running_rig
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
@@ -39,6 +41,46 @@ def test_a_tenant_captures_its_own_packets_with_their_fates_and_no_others(rig):
     }
     assert seen == {(1, 1, MARKED.hex(), None, (2, (7).to_bytes(8))), (1, 1, DROPPED.hex(), "program")}
     assert {each.frame for each in at_port_2} == {MARKED.hex()}
+
+
+def test_a_capture_does_not_wait_for_another(rig):
+    rig.deploy("app", vni := rig.vni())
+    wanted = api.OwnCaptureRequest(duration_s=60, most_packets=1000, port=2)
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(rig.client.capture_own, "app", wanted.model_copy(update={"port": None}))
+        with sending(rig, vni, MARKED):
+            for _ in range(3):
+                second = rig.client.capture_own("app", wanted.model_copy(update={"duration_s": 0.3}))
+            assert second.packets
+            assert not first.done()
+            assert len(first.result().packets) == 1000
+
+
+def test_a_capture_does_not_say_that_packets_left_which_the_fabric_dropped(tmp_path):
+    with running_rig(tmp_path / "state") as rig:
+        rig.deploy("app", vni := rig.vni())
+        rig.cluster.signal(signal.SIGKILL, RACKS[1])
+        with sending(rig, vni, MARKED):
+            eventually(lambda: rig.client.deployment("app").drops.get("no_path"))
+            packets = rig.client.capture_own(
+                "app", api.OwnCaptureRequest(duration_s=30, most_packets=50)
+            ).packets
+    assert not any(each.left for each in packets)
+    assert "no_path" in {each.dropped for each in packets}
+
+
+def test_the_audit_trail_lists_a_write_once_however_often_it_is_sent(rig):
+    rig.deploy("repeated", rig.vni())
+    for key, mark in (("once", 8), ("once", 8), ("once", 8), ("next", 9)):
+        write = {"modify": last_row(mark)}
+        rig.http().post("/v1/deployments/repeated/entries", json=write, headers={"Idempotency-Key": key})
+
+    def listed() -> list[str]:
+        events = rig.http().get("/v1/events?audited=true&kind=written&deployment=repeated").json()
+        return [re.search(r'"to":(\d+)', each["message"])[1] for each in events]
+
+    eventually(lambda: "9" in listed())
+    assert sorted(listed()) == ["8", "9"]
 
 
 def test_the_command_lists_flows_and_writes_plain_ethernet(rig, command, tmp_path):

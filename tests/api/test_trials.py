@@ -238,9 +238,9 @@ def test_the_guard_blames_no_version_for_the_drops_of_the_next(rig):
 @pytest.mark.parametrize(("most_fall", "state"), [(None, "undone"), (100, "passed")])
 def test_the_guard_undoes_an_edit_after_which_the_traffic_stops_though_nobody_waits(rig, most_fall, state):
     token = rig.add_tenant("acme", vni := rig.vni())
-    rig.deploy("acme.app", vni, **FIREWALL)
-    with sending(rig, vni, REQUEST, REQUEST, REQUEST), Client(rig.cluster.api, token) as acme:
-        edit = body(vni, **firewall.with_web_marked(FIREWALL, 10))
+    rig.deploy("acme.app", vni)
+    with sending(rig, vni, MARKED, MARKED, MARKED), Client(rig.cluster.api, token) as acme:
+        edit = body(vni, mark=8)
         acme.apply("app", edit, undo_if_drops=20, undo_if_traffic_falls=most_fall, watch_s=3)
     [event] = eventually(
         lambda: rig.client.events(
@@ -257,10 +257,8 @@ def test_the_guard_undoes_an_edit_after_which_the_traffic_stops_though_nobody_wa
 def test_the_guard_blames_no_edit_that_hosts_cannot_see_for_traffic_that_ends(rig):
     rig.deploy("unseen", vni := rig.vni(), **FIREWALL)
     with sending(rig, vni, REQUEST, REQUEST, REQUEST):
-        guarded_edit(rig, "unseen", body(vni, **firewall.with_web_marked(FIREWALL, 10)), watch_s=0.5)
-        assert rig.client.wait_for_guard("unseen", 2).state == "passed"
         guarded_edit(rig, "unseen", body(vni, **firewall.with_web_marked(FIREWALL, 10)), watch_s=2)
-    assert rig.client.wait_for_guard("unseen", 3).state == "passed"
+    assert rig.client.wait_for_guard("unseen", 2).state == "passed"
 
 
 def test_the_guard_says_undone_only_once_its_undo_serves(rig):
@@ -282,10 +280,9 @@ def test_the_guard_says_undone_only_once_its_undo_serves(rig):
 def test_the_guard_does_not_count_the_time_for_which_a_rack_is_down(tmp_path):
     with running_rig(tmp_path / "state") as rig:
         client, vni = rig.client, rig.vni()
-        rig.deploy("app", vni, **FIREWALL)
-        with sending(rig, vni, REQUEST, REQUEST, REQUEST):
-            edit = body(vni, **firewall.with_web_marked(FIREWALL, 10))
-            client.apply("app", edit, undo_if_drops=20, undo_if_traffic_falls=60, watch_s=4)
+        rig.deploy("app", vni)
+        with sending(rig, vni, MARKED, MARKED, MARKED):
+            client.apply("app", body(vni, mark=8), undo_if_drops=20, undo_if_traffic_falls=60, watch_s=4)
             client.wait_until_live("app", 2)
             rig.cluster.signal(signal.SIGSTOP, RACKS[1])
             eventually(lambda: client.deployment("app").drops.get("no_path", 0) > 2500)

@@ -108,8 +108,8 @@ from tasuki.api.programs import (
 from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
 from tasuki.api.tokens import NewToken, Token, TokenRequest, TokenRole
 from tasuki.api.trials import (
-    LONGEST_SAMPLING_S,
     FAILURE_DROPS,
+    LONGEST_SAMPLING_S,
     MOST_REPLAYED_PACKETS,
     OWN_DROPS,
     USUAL_FALL_PERCENT,
@@ -126,8 +126,8 @@ from tasuki.api.trials import (
 )
 
 __all__ = [
-    "LONGEST_SAMPLING_S",
     "FAILURE_DROPS",
+    "LONGEST_SAMPLING_S",
     "MOST_REPLAYED_PACKETS",
     "NAME_PATTERN",
     "OWN_DROPS",

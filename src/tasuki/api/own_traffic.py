@@ -28,9 +28,9 @@ class OwnPacket(Document):
     port: int
     frame: str
     left: tuple[LeavingFrame, ...]
-    """What the program sent to its ports."""
+    """What was seen to reach the endpoints of its ports."""
     dropped: str | None
-    """Why the program dropped it, or a copy of it."""
+    """Why it was dropped, or a copy of it: by the program, or as `no_path`."""
 
 
 class OwnCapture(Document):

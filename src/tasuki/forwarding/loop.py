@@ -394,6 +394,7 @@ class PacketLoop:
 
     def _pass(self, tag: int, rule: Rule, link: int, packet: _LoopPacket) -> None:
         if rule.runner is None:
+            self._sample(tag, SAMPLE_ARRIVAL, packet.frame)
             self._leave(tag, 0, rule.exits.get(0), packet)
         elif packet.excess and (rule.sheds_excess or self.excess_s > MOST_EXCESS_S):
             self._counts[tag, PacketEvent.OVER_DEMAND] += 1

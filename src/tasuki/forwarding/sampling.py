@@ -10,7 +10,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from tasuki.forwarding.entries import RouteEntry, Run
+from tasuki.forwarding.entries import Deliver, RouteEntry, Run
 from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP, drop_after_segment
 
 FIRST_SEGMENT_BYTES = 1 << 20
@@ -19,6 +19,8 @@ _RECORD_BYTES = 64
 """About what it takes to keep a frame's digest, and to note a drop."""
 _LATER_SEGMENTS_SHARE = 3
 """Later segments see more before they stop, so that they also see the first one's last packets."""
+DELIVERY = (-1, -1)
+"""The `step` of the note that an endpoint makes of a frame as it hands it to a `port`."""
 
 
 @dataclass(slots=True)
@@ -34,6 +36,8 @@ class SegmentRun:
     drop: str | None = None
     left: list[tuple[int, bytes]] = field(default_factory=list)
     """The port and the frame of each of its `outputs`. Only a capture asks for them."""
+    lacks_a_path: bool = False
+    """Whether the fabric dropped one of its `outputs`, since no route goes on from here."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,9 +62,17 @@ class Sampler:
     def is_full(self) -> bool:
         return self._room_bytes <= 0
 
-    def note(self, generation: int, entry: RouteEntry, kind: int, frame: bytes) -> None:
-        """Take one record of the loop's samples. `kind` is an output port, or says that there is none."""
+    def note(
+        self, generation: int, entry: RouteEntry, kind: int, frame: bytes, *, may_wait: bool = False
+    ) -> None:
+        """Take one record of the loop's samples. `kind` is an output port, or says that there is none.
+
+        If the output `may_wait` for a route, the lack of a next hop does not drop it.
+        """
         action = entry.action
+        if isinstance(action, Deliver):
+            self._room_bytes -= _RECORD_BYTES
+            self.runs.append(SegmentRun(generation, DELIVERY, action.port, _digest(frame), None))
         if not isinstance(action, Run):
             return
         step = action.earlier_passes, action.segment
@@ -73,6 +85,7 @@ class Sampler:
         else:
             self.runs[-1].outputs.append(_digest(frame))
             self.runs[-1].left.append((kind, frame))
+            self.runs[-1].lacks_a_path |= not (entry.groups[kind] or may_wait)
 
 
 def dropped_packets(runs: Mapping[str, Sequence[SegmentRun]]) -> Iterator[DroppedPacket]:

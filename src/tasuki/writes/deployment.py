@@ -471,7 +471,9 @@ class DeploymentWrites:
         receipt = self._receipts.get(repeatable.key)
         if receipt is None or receipt.request != repeatable.request:
             return None
-        return WriteOutcome(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
+        return WriteOutcome(
+            receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress, is_a_repeat=True
+        )
 
     def note_progress(self, repeatable: Repeatable, progress: bytes, *, leaves_cells: bool = False) -> None:
         """Record how far a request has come beyond its entries."""

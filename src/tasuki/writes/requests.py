@@ -55,6 +55,8 @@ class WriteOutcome:
     revision: int
     rejections: Mapping[int, Rejection] = field(default_factory=dict)
     progress: bytes = b""
+    is_a_repeat: bool = field(default=False, compare=False)
+    """An earlier copy of the request made the write."""
     is_a_predecessors: bool = False
     """The write was made to a deleted deployment of the same name."""
     unreachable_ports: tuple[int, ...] = ()

@@ -64,7 +64,9 @@ async def _containing_faults(deployment: Deployment) -> AsyncIterator[None]:
         await asyncio.sleep(_TRY_AGAIN_AFTER_S)
 
 
-async def _measure_again(leader: Leader, deployment: Deployment, version: Version, guard: GuardRecord) -> None:
+async def _measure_again(
+    leader: Leader, deployment: Deployment, version: Version, guard: GuardRecord
+) -> None:
     """Another version has come to serve since the edit was sent, and the edit must be compared with it."""
     async with _containing_faults(deployment):
         if before := await watching.measure_predecessor(leader, deployment, version.number):
@@ -109,7 +111,9 @@ async def _undo(
     caller = Requester(version.author, owner if rights else None, rights)
     context = RequestContext(caller, server, leader, FreshSituation(), leader.situation().now_s, token="")
     try:
-        undo = await restore_version(deployment.name, served[-1].number, context, base_version=number, reject=True)
+        undo = await restore_version(
+            deployment.name, served[-1].number, context, base_version=number, reject=True
+        )
     except UnavailableError:
         raise
     except TasukiError as error:
@@ -122,7 +126,9 @@ def _note(judged: Version, given: Situation) -> State:
     if guard and (version := situation.state.versions.get(key)):
         situation.state.versions[key] = replace(version, guard=guard)
         if not guard.is_open:
-            undo = f"Version {guard.undone_by_version} is to undo the edit." if guard.undone_by_version else ""
+            undo = (
+                f"Version {guard.undone_by_version} is to undo the edit." if guard.undone_by_version else ""
+            )
             kind = "guard_passed" if guard.state == "passed" else "guard_failed"
             message = " ".join(filter(None, (guard.outcome, undo, guard.findings)))
             situation.record(kind, message, deployment=judged.deployment, version=judged.number)

@@ -1,10 +1,8 @@
 """Samples of the packets that a deployment's program drops, and test packets to provoke them."""
 
 import asyncio
-import contextlib
-import weakref
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from itertools import islice
 
@@ -14,6 +12,7 @@ from tasuki import api, p4
 from tasuki.control.compiling.request import read_request
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
+from tasuki.control.inspection.taps import tapping
 from tasuki.control.inspection.traces import (
     MOST_COPIES,
     TraceInputs,
@@ -23,29 +22,19 @@ from tasuki.control.inspection.traces import (
     serving,
 )
 from tasuki.control.leading.leader import Leader
-from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.sampling import DroppedPacket, SegmentRun, dropped_packets
 from tasuki.rollout import Deployment, Situation
 from tasuki.trial import copies_of
-
-_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-
-
-def sampling_turn(deployment: Deployment) -> asyncio.Lock:
-    """A switch keeps one sample of a deployment at a time."""
-    return _turns.setdefault(deployment.id, asyncio.Lock())
 
 
 async def sample_drops(
     leader: Leader, deployment: Deployment, wanted: api.DropSampleRequest, tenant: str | None
 ) -> bytes:
     """Have the hosts sample for a while, and explain the commonest drops: `api.DropSamples` as JSON."""
-    async with sampling_turn(deployment):
-        situation = leader.situation()
-        hosts = [switch for switch in serving(situation, deployment)[1].switches if situation.up(switch)]
-        await sample_at(leader, hosts, deployment, goes_on=True)
+    async with tapping(leader, deployment) as tap:
+        await tap.read(serving(leader.situation(), deployment)[1].switches)
         await asyncio.sleep(wanted.duration_s)
-        encoded = await sample_at(leader, hosts, deployment, goes_on=False)
+        encoded = await tap.read()
     sampled, dropped = await leader.workers.run(partial(_commonest, encoded, wanted.most_packets), tenant)
     if not dropped:
         return api.DropSamples(sampled=sampled, drops=()).model_dump_json().encode()
@@ -60,22 +49,6 @@ async def send_packet(
     port = port_of(situation, deployment, packet.port)
     vni = None if port.is_cpu else port.vni
     await leader.fleet.send_packets_out(port.endpoint, deployment.id, [packet.frame_bytes()], vni=vni)
-
-
-async def sample_at(
-    leader: Leader, hosts: Iterable[str], deployment: Deployment, *, goes_on: bool, with_outputs: bool = False
-) -> dict[str, bytes]:
-    """Return what each switch has gathered, still encoded. A switch that does not answer is left out."""
-    gathered = {}
-
-    async def ask(switch: str) -> None:
-        with contextlib.suppress(NotFoundError, UnavailableError):
-            gathered[switch] = await leader.fleet.sample(
-                switch, deployment.id, goes_on=goes_on, with_outputs=with_outputs
-            )
-
-    await asyncio.gather(*map(ask, hosts))
-    return gathered
 
 
 def _commonest(encoded: Mapping[str, bytes], most: int) -> tuple[int, list[tuple[DroppedPacket, int]]]:

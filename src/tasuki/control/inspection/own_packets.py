@@ -1,10 +1,11 @@
 """Captures one deployment's packets as they enter, each with what becomes of it.
 
-It uses the switches' samples, which are taken by deployment. So no other tenant's packet is ever copied.
+It uses the nodes' samples, which are taken by deployment. So no other tenant's packet is ever copied.
 """
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import partial
 from itertools import islice
@@ -12,12 +13,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from tasuki import api, p4
+from tasuki import api
 from tasuki.control.inspection import answers
-from tasuki.control.inspection.drops import sample_at, sampling_turn
+from tasuki.control.inspection.taps import tapping
 from tasuki.control.inspection.traces import serving
 from tasuki.control.leading.leader import Leader
-from tasuki.forwarding.sampling import SegmentRun, ways_of
+from tasuki.forwarding.sampling import DELIVERY, SegmentRun, ways_of
 from tasuki.rollout import Deployment
 
 _ROUND_S = 0.1
@@ -39,28 +40,24 @@ async def capture_own(
     leader: Leader, deployment: Deployment, wanted: api.OwnCaptureRequest, tenant: str | None
 ) -> bytes:
     """Return an `api.OwnCapture` as JSON. A last round sees the packets of the one before it leave."""
-    rounds, served, asked = list[_Round](), dict[int, _Served](), set[str]()
+    rounds, served = list[_Round](), dict[int, _Served]()
     entered = size_bytes = 0
-    async with sampling_turn(deployment):
-        deadline_s = time.monotonic() + wanted.duration_s
-        try:
-            while True:
-                generation, release = serving(situation := leader.situation(), deployment)
-                served[generation.number] = _Served(release.version, len(release.chain.segments) - 1)
-                sampling, asked = asked, asked | set(filter(situation.up, release.switches))
-                gathered = await sample_at(leader, asked, deployment, goes_on=True, with_outputs=True)
-                rounds.append(
-                    _Round(time.time(), {each: gathered[each] for each in sampling & gathered.keys()})
-                )
-                entered += sum(each.count(_AN_ENTRY) for each in rounds[-1].by_switch.values())
-                size_bytes += sum(map(len, gathered.values()))
-                has_enough = wanted.port is None and entered >= wanted.most_packets
-                is_last = has_enough or size_bytes > _MOST_GATHERED_BYTES or time.monotonic() >= deadline_s
-                await asyncio.sleep(_ROUND_S)
-                if is_last:
-                    break
-        finally:
-            last = await sample_at(leader, asked, deployment, goes_on=False, with_outputs=True)
+    deadline_s = time.monotonic() + wanted.duration_s
+    async with tapping(leader, deployment, with_outputs=True) as tap:
+        while True:
+            generation, release = serving(leader.situation(), deployment)
+            served[generation.number] = _Served(release.version, len(release.chain.segments) - 1)
+            racks = (port.endpoint for port in release.chain.service.ports)
+            gathered = await tap.read(release.switches.union(racks))
+            rounds.append(_Round(time.time(), gathered))
+            entered += sum(each.count(_AN_ENTRY) for each in gathered.values())
+            size_bytes += sum(map(len, gathered.values()))
+            has_enough = wanted.port is None and entered >= wanted.most_packets
+            is_last = has_enough or size_bytes > _MOST_GATHERED_BYTES or time.monotonic() >= deadline_s
+            await asyncio.sleep(_ROUND_S)
+            if is_last:
+                break
+        last = await tap.read()
     following = partial(_followed, [*rounds, _Round(time.time(), last)], served, wanted)
     return await leader.workers.run(partial(answers.encoded, following), tenant)
 
@@ -74,20 +71,29 @@ def _followed(
         own = [run for of_switch in decoded for run in of_switch if run.generation in served]
         runs += (run for run in own if run.frame is None or each is not rounds[-1])
         times_s |= dict.fromkeys(map(id, runs[len(times_s) :]), each.time_s)
-    packets = (_packet(way, times_s[id(way[0])], served[way[0].generation]) for way in ways_of(runs))
+    delivered = Counter((run.port, run.digest) for run in runs if run.step == DELIVERY)
+    ways = ways_of([run for run in runs if run.step != DELIVERY])
+    packets = (_packet(way, times_s[id(way[0])], served[way[0].generation], delivered) for way in ways)
     chosen = (p for p in packets if wanted.port in (None, p.port, *(copy.port for copy in p.left)))
     return api.OwnCapture(packets=tuple(islice(chosen, wanted.most_packets)))
 
 
-def _packet(way: Sequence[SegmentRun], time_s: float, served: _Served) -> api.OwnPacket:
-    left = (each for run in way if run.step[1] == served.last_segment for each in run.left)
+def _packet(
+    way: Sequence[SegmentRun], time_s: float, served: _Served, delivered: Counter[tuple[int, bytes]]
+) -> api.OwnPacket:
+    """A frame has left only if its port's endpoint saw it. Each delivery is used up by one frame."""
+    left = []
+    for run in (run for run in way if run.step[1] == served.last_segment):
+        for (port, frame), digest in zip(run.left, run.outputs, strict=False):
+            if delivered[port, digest]:
+                delivered[port, digest] -= 1
+                left.append(api.LeavingFrame(port=port, frame=frame.hex()))
+    lacks_a_path = any(run.lacks_a_path for run in way)
     return api.OwnPacket(
         time_s=time_s,
         version=served.version,
         port=way[0].port,
         frame=(way[0].frame or b"").hex(),
-        left=tuple(
-            api.LeavingFrame(port=port, frame=frame.hex()) for port, frame in left if port != p4.PASS_PORT
-        ),
-        dropped=next((run.drop for run in way if run.drop), None),
+        left=tuple(left),
+        dropped=next((run.drop for run in way if run.drop), "no_path" if lacks_a_path else None),
     )

@@ -13,8 +13,8 @@ import msgspec
 from tasuki import api, trial
 from tasuki.control.inspection import answers, candidates
 from tasuki.control.inspection.candidates import CandidateVersion
-from tasuki.control.inspection.drops import sample_at, sampling_turn
 from tasuki.control.inspection.sources import document_of
+from tasuki.control.inspection.taps import tapping
 from tasuki.control.inspection.traces import TraceInputs, serving, snapshot_of, snapshot_without_registers
 from tasuki.control.leading.documents import EditDocument
 from tasuki.control.leading.leader import Leader
@@ -74,11 +74,8 @@ async def take_sample(
     leader: Leader, deployment: Deployment, sampling: Sampling, tenant: str | None
 ) -> trial.Sample:
     """Return the next packets that enter. A replay dates them."""
-    async with sampling_turn(deployment):
-        began_s = time.monotonic()
-        packets = await _sample(
-            leader, deployment, tenant, sampling.most_packets, began_s + sampling.longest_s
-        )
+    began_s = time.monotonic()
+    packets = await _sample(leader, deployment, tenant, sampling.most_packets, began_s + sampling.longest_s)
     return trial.Sample(packets, 0, time.monotonic() - began_s)
 
 
@@ -98,26 +95,23 @@ async def _sample(
 ) -> list[trial.SampledPacket]:
     """Ask the hosts of the first segment, which a flip or a drain may change from one round to the next."""
     packets: list[trial.SampledPacket] = []
-    asked, room_bytes = set[str](), LARGEST_SAMPLE_BYTES
-    try:
+    room_bytes = LARGEST_SAMPLE_BYTES
+
+    def hosts() -> set[str]:
+        return {copy.switch for copy in serving(leader.situation(), deployment)[1].placement.copies[0]}
+
+    async with tapping(leader, deployment) as tap:
+        await tap.read(hosts())
         while True:
-            situation = leader.situation()
-            hosts = {copy.switch for copy in serving(situation, deployment)[1].placement.copies[0]}
-            sampling, asked = asked, asked | hosts
-            gathered = await sample_at(leader, filter(situation.up, asked), deployment, goes_on=True)
-            fresh = {switch: gathered[switch] for switch in sampling & gathered.keys()}
-            if any(runs != b"[]" for runs in fresh.values()):
+            await asyncio.sleep(min(_SAMPLING_ROUND_S, max(deadline_s - time.monotonic(), 0)))
+            if runs := await tap.read(hosts()):
                 more = await leader.workers.run(
-                    partial(_entered, fresh, most - len(packets), room_bytes), tenant
+                    partial(_entered, runs, most - len(packets), room_bytes), tenant
                 )
                 packets += more
                 room_bytes -= sum(len(packet.frame) for packet in more)
-            left_s = deadline_s - time.monotonic()
-            if len(packets) >= most or room_bytes <= 0 or (sampling and left_s <= 0):
+            if len(packets) >= most or room_bytes <= 0 or time.monotonic() >= deadline_s:
                 return packets
-            await asyncio.sleep(min(_SAMPLING_ROUND_S, max(left_s, 0)))
-    finally:
-        await sample_at(leader, filter(leader.situation().up, asked), deployment, goes_on=False)
 
 
 def _entered(encoded: Mapping[str, bytes], most: int, room_bytes: int) -> list[trial.SampledPacket]:

@@ -59,7 +59,9 @@ async def measure_before(
         watching.cancel()
     if not tally.packets:
         dropped = sum(totals[reason] for reason in api.OWN_DROPS)
-        tally = replace(tally, watched_s=0.0, packets=totals["entered"] + totals["replicated"], dropped=dropped)
+        tally = replace(
+            tally, watched_s=0.0, packets=totals["entered"] + totals["replicated"], dropped=dropped
+        )
     return tally, sample
 
 

@@ -61,7 +61,7 @@ def _row(verb: str, row: dict[str, Any]) -> str:
 class WriteAudit:
     def __init__(self, change: Callable[[Callable[[Situation], State]], Awaitable[State]]) -> None:
         self._change = change
-        self._recent: TTLCache[tuple[str, str], list[str]] = TTLCache(math.inf, EVENTS_COVER_S)
+        self._recent: TTLCache[tuple[str, str, int], list[str]] = TTLCache(math.inf, EVENTS_COVER_S)
         self._recording: set[asyncio.Task[None]] = set()
 
     async def note(self, deployment: Deployment, author: str, write: Described) -> None:
@@ -81,7 +81,7 @@ class WriteAudit:
     def _begin(
         self, deployment: Deployment, author: str, write: Described, verb: str
     ) -> asyncio.Task[None] | None:
-        listed = self._recent.setdefault((deployment.id, author), [])
+        listed = self._recent.setdefault((deployment.id, author, write.most_listed), [])
         if len(listed) >= write.most_listed:
             return None
         listed.append(message := f"{deployment.name} {verb} a write {write.words()}.")

@@ -88,7 +88,9 @@ class GuardRecord:
             return f"The drops of {name} rose by more than {self.most_rise:g}% of its packets."
         has_rates = before.delivered >= FEWEST_FOR_A_RATE and after.watched_s >= self.watch_s
         least = 1 - self.most_fall / 100
-        may_be_its_doing = not self.is_unseen_by_hosts or after.delivered_share < least * before.delivered_share
+        may_be_its_doing = (
+            not self.is_unseen_by_hosts or after.delivered_share < least * before.delivered_share
+        )
         if has_rates and may_be_its_doing and after.delivered_pps < least * before.delivered_pps:
             return f"The traffic that {name} delivers fell by more than {self.most_fall:g}%."
         return None

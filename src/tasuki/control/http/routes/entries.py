@@ -87,7 +87,7 @@ async def write(
         message = f"{name_update(body, index)}: {rejection.message}."
         reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
         raise api.RefusedError(f"The write is refused. {message}", [reason])
-    if not written.is_a_predecessors:
+    if not written.is_a_repeat:
         await leader.write_audit.note(deployment, context.caller.name, described)
     return api.Written(
         version=written.version, revision=written.revision, unreachable_ports=written.unreachable_ports

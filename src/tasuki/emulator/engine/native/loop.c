@@ -242,7 +242,8 @@ static size_t forward_run(Loop *self, Batch *batch, Rule *rule, u32 tag, Label l
     enum { MOST_AT_ONCE = 32 };
     Reader reader = batch->reader;
     Exit *exit = find_exit(rule, 0);
-    const i64 most_bytes = exit && exit->outlet != NO_OUTLET ? Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES) : -1;
+    const bool goes_in_bulk = exit && exit->outlet != NO_OUTLET && !rule->is_sampled;
+    const i64 most_bytes = goes_in_bulk ? Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES) : -1;
     size_t total = 0;
     for (Frame frame; peek_in_run(&reader, tag, &frame);) {
         const u8 *start = reader.at;
@@ -252,6 +253,8 @@ static size_t forward_run(Loop *self, Batch *batch, Rule *rule, u32 tag, Label l
             pass(&reader, frame);
         }
         if (!count) {
+            if (rule->is_sampled)
+                sample(self, rule, SAMPLE_ARRIVAL, frame);
             leave(self, rule, exit, frame, label);
             pass(&reader, frame);
             label.mark = following(label.mark), total++;

@@ -1,7 +1,8 @@
-"""Has the packet loop show what the segments of some deployments take and give."""
+"""Has the packet loop show what the segments of some deployments take and give, and what they deliver."""
 
 from collections.abc import Mapping
 
+from tasuki.forwarding.entries import Deliver, Run
 from tasuki.forwarding.machine.outbox import PacketBatch
 from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.packets import SAMPLE_ARRIVAL, Loop, split_records
@@ -31,7 +32,7 @@ class TrafficSamples:
                 if kind == SAMPLE_ARRIVAL and sampler.is_full:  # A packet that is begun keeps its outputs.
                     open_to_more.remove(routes.deployment)
                 else:
-                    sampler.note(routes.generation, vertex.entry, kind, frame)
+                    sampler.note(routes.generation, vertex.entry, kind, frame, may_wait=bool(routes.waits))
             elif not open_to_more:
                 break
         for deployment in sampling:
@@ -40,5 +41,6 @@ class TrafficSamples:
 
     def _set_sampled(self, deployment: str, *, is_sampled: bool) -> None:
         for tag, vertex in self._vertices.items():
-            if vertex.generation.routes.deployment == deployment:
+            is_of_interest = isinstance(vertex.entry.action, Run | Deliver)
+            if is_of_interest and vertex.generation.routes.deployment == deployment:
                 self._loop.set_sampled(tag, is_sampled)
