@@ -59,12 +59,13 @@ def test_a_capture_does_not_wait_for_another(rig):
 def test_a_capture_does_not_say_that_packets_left_which_the_fabric_dropped(tmp_path):
     with running_rig(tmp_path / "state") as rig:
         rig.deploy("app", vni := rig.vni())
-        rig.cluster.signal(signal.SIGKILL, RACKS[1])
+        rig.cluster.signal(signal.SIGSTOP, RACKS[1])
         with sending(rig, vni, MARKED):
             eventually(lambda: rig.client.deployment("app").drops.get("no_path"))
             packets = rig.client.capture_own(
                 "app", api.OwnCaptureRequest(duration_s=30, most_packets=50)
             ).packets
+        rig.cluster.signal(signal.SIGCONT, RACKS[1])
     assert not any(each.left for each in packets)
     assert "no_path" in {each.dropped for each in packets}
 
