@@ -63,11 +63,11 @@ class Sampler:
         return self._room_bytes <= 0
 
     def note(
-        self, generation: int, entry: RouteEntry, kind: int, frame: bytes, *, may_wait: bool = False
+        self, generation: int, entry: RouteEntry, kind: int, frame: bytes, *, lacks_a_path: bool = False
     ) -> None:
         """Take one record of the loop's samples. `kind` is an output port, or says that there is none.
 
-        If the output `may_wait` for a route, the lack of a next hop does not drop it.
+        An output that `lacks_a_path` is dropped by the fabric.
         """
         action = entry.action
         if isinstance(action, Deliver):
@@ -85,7 +85,7 @@ class Sampler:
         else:
             self.runs[-1].outputs.append(_digest(frame))
             self.runs[-1].left.append((kind, frame))
-            self.runs[-1].lacks_a_path |= not (entry.groups[kind] or may_wait)
+            self.runs[-1].lacks_a_path |= lacks_a_path
 
 
 def dropped_packets(runs: Mapping[str, Sequence[SegmentRun]]) -> Iterator[DroppedPacket]:

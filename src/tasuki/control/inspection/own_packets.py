@@ -8,7 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import partial
-from itertools import islice
+from itertools import filterfalse, islice
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +34,8 @@ class _Round(NamedTuple):
 class _Served(NamedTuple):
     version: int
     last_segment: int
+    lost_ports: frozenset[int]
+    """The routes drop what goes to these ports, until their endpoints answer again."""
 
 
 async def capture_own(
@@ -45,9 +47,11 @@ async def capture_own(
     deadline_s = time.monotonic() + wanted.duration_s
     async with tapping(leader, deployment, with_outputs=True) as tap:
         while True:
-            generation, release = serving(leader.situation(), deployment)
-            served[generation.number] = _Served(release.version, len(release.chain.segments) - 1)
-            racks = (port.endpoint for port in release.chain.service.ports)
+            generation, release = serving(situation := leader.situation(), deployment)
+            ports, away = release.chain.service.ports, set(filterfalse(situation.up, generation.invited))
+            lost_ports = frozenset(port.port for port in ports if port.endpoint in away)
+            served[generation.number] = _Served(release.version, len(release.chain.segments) - 1, lost_ports)
+            racks = (port.endpoint for port in ports)
             gathered = await tap.read(release.switches.union(racks))
             rounds.append(_Round(time.time(), gathered))
             entered += sum(each.count(_AN_ENTRY) for each in gathered.values())
@@ -82,13 +86,14 @@ def _packet(
     way: Sequence[SegmentRun], time_s: float, served: _Served, delivered: Counter[tuple[int, bytes]]
 ) -> api.OwnPacket:
     """A frame has left only if its port's endpoint saw it. Each delivery is used up by one frame."""
-    left = []
+    left, lacks_a_path = [], any(run.lacks_a_path for run in way)
     for run in (run for run in way if run.step[1] == served.last_segment):
         for (port, frame), digest in zip(run.left, run.outputs, strict=False):
             if delivered[port, digest]:
                 delivered[port, digest] -= 1
                 left.append(api.LeavingFrame(port=port, frame=frame.hex()))
-    lacks_a_path = any(run.lacks_a_path for run in way)
+            elif port in served.lost_ports:
+                lacks_a_path = True
     return api.OwnPacket(
         time_s=time_s,
         version=served.version,

@@ -105,7 +105,7 @@ class GuardRecord:
             )
         else:
             words = f"No packet entered in {after.watched_s:.1f} s, so its drops could not be judged."
-        if before.delivered:
+        if before.delivered and after.watched_s:
             words += (
                 f" It delivered {after.delivered_pps:,.0f} a second, against {before.delivered_pps:,.0f}."
             )

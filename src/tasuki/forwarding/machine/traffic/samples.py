@@ -32,7 +32,8 @@ class TrafficSamples:
                 if kind == SAMPLE_ARRIVAL and sampler.is_full:  # A packet that is begun keeps its outputs.
                     open_to_more.remove(routes.deployment)
                 else:
-                    sampler.note(routes.generation, vertex.entry, kind, frame, may_wait=bool(routes.waits))
+                    lacks_a_path = kind in vertex.groups and vertex.drops(kind)
+                    sampler.note(routes.generation, vertex.entry, kind, frame, lacks_a_path=lacks_a_path)
             elif not open_to_more:
                 break
         for deployment in sampling:
