@@ -11,9 +11,10 @@ import json
 from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
+from unittest import mock
 
 from tasuki.control.compiling.builds import catalog_of
-from tasuki.entries import Catalog, Contents, ContentsView, ItemKind, Space, dump_row, read_write
+from tasuki.entries import Catalog, Contents, ContentsView, ItemKind, Space, dump_row, packed, read_write
 from tasuki.entries.comparing import keys_beside
 from tasuki.entries.edits import EntriesEdit, Merged, Mode, SetAside, Undo
 from tasuki.entries.items import ORDER_BITS, encode
@@ -181,7 +182,9 @@ class InMemory(Comparison):
 
 def run_history(seed: int, steps: int) -> None:
     try:
-        InMemory(Random(seed)).run_a_short_history(steps)
+        # Every other history takes the shortcuts for large tables.
+        with mock.patch.object(packed, "FEWEST_PACKED_ROWS", packed.FEWEST_PACKED_ROWS if seed % 2 else 1):
+            InMemory(Random(seed)).run_a_short_history(steps)
     except Exception as error:
         error.add_note(f"The seed was {seed}.")
         raise

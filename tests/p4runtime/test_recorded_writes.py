@@ -64,6 +64,16 @@ def test_a_deleted_row_stays_deleted_although_a_controllers_version_lacked_its_t
     assert rows_of(switch) == [rule(2, 22)]
 
 
+def test_a_row_that_is_modified_behind_a_pause_takes_no_rank_from_the_held_file(new_switch):
+    first, second, third = rule(1, 11), rule(1, 22, mask=1), rule(1, 33, mask=3)
+    switch = new_switch(**PLAIN.keys(first, second))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(second, third, first))
+    write(switch, modify=[rule(1, 12)])
+    submit(switch, **PLAIN.keys(keep_entries=True))
+    assert rows_of(switch) == [rule(1, 12), second]
+
+
 def test_a_const_entry_of_the_last_file_is_no_row_that_the_next_file_changes(new_switch):
     switch = new_switch(**Shape(has_const_routes=True).keys())
     reconcile(switch.primary(), PLAIN)

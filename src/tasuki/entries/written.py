@@ -6,7 +6,8 @@ does a write of what the file has. Nothing is inferred from a difference to a fi
 Two kinds of note add what the items cannot show. A note is an item of the same log, so it is durable with
 its write and compacted like any other. No switch is sent one. A write removes its row's earlier notes.
 
-- A `Mark` is for a row that an edit, and no client, has last dealt with.
+- A `Mark` is for a row that an edit, and no client, has last dealt with. An edit that puts a deletion over a
+  row of its new file always leaves one.
 - An `Original` is for a write to a version that does not serve yet. Every edit starts from the version that
   serves, whose copy of the row may lack arguments, or may not exist.
 """
@@ -58,6 +59,8 @@ class Original(msgspec.Struct, frozen=True, array_like=True, gc=False):
     row: Row | None
     is_only_rated: bool = False
     """Whether only its rates were written, so that the rest of the row is that version's own."""
+    hides_no_row: bool = False
+    """Whether it was inserted where that version's file has no row. Its deletion then needs no original."""
 
 
 class WrittenRows(msgspec.Struct, omit_defaults=True):

@@ -387,6 +387,7 @@ class JointTransaction:
         for lineage, version in self._newest.items():
             with contextlib.suppress(CannotFollowError):
                 keys[lineage] = self._key_in(version, space, update.key)
+        had_a_mark = update.key in self._own.contents.spaces.get(marks_of(space), ())
         mark = note_of(WRITTEN) if update.sets_only_rates else None  # The log gets no item of such a row.
         for lineage, key in keys.items():
             transaction = self._transactions[lineage]
@@ -395,11 +396,13 @@ class JointTransaction:
         if (serving := self._serving) is None:
             return
         if serving.lineage != self._latest.lineage:
-            self._keep_original(serving, update, keys.get(serving.lineage))
+            self._keep_original(serving, update, keys.get(serving.lineage), had_a_mark=had_a_mark)
         elif not serving.schema.can_hold(space):
-            self._keep_original(serving, update, None)
+            self._keep_original(serving, update, None, had_a_mark=had_a_mark)
 
-    def _keep_original(self, serving: VersionEntries, update: CheckedUpdate, key: bytes | None) -> None:
+    def _keep_original(
+        self, serving: VersionEntries, update: CheckedUpdate, key: bytes | None, *, had_a_mark: bool
+    ) -> None:
         """Record a write as it was made, beside its copy under `key` in the version that serves."""
         latest, space, transaction = self._latest, update.space, self._transactions[serving.lineage]
         row = row_in(latest.contents.spaces, latest.schema, space, update.key)
@@ -408,11 +411,19 @@ class JointTransaction:
         if serving.contents.get(SCHEMAS, encode(latest.number)) is None:
             transaction.put(SCHEMAS, encode(latest.number), note_of(latest.schema))
         key = key_without_a_place(latest.number, update.key) if key is None else key
-        earlier = serving.contents.get(originals_of(space), key)
-        is_only_rated = update.sets_only_rates and (earlier is None or original_in(earlier).is_only_rated)
-        transaction.put(
-            originals_of(space), key, note_of(Original(latest.number, update.key, row, is_only_rated))
-        )
+        original = Original(latest.number, update.key, row, update.sets_only_rates)
+        if note := serving.contents.get(originals_of(space), key):
+            earlier = original_in(note)
+            hides_no_row = earlier.hides_no_row and earlier.version == latest.number
+            is_only_rated = original.is_only_rated and earlier.is_only_rated
+        else:
+            hides_no_row, is_only_rated = (
+                update.verb is Verb.INSERT and not had_a_mark,
+                original.is_only_rated,
+            )
+        # Rows that come and go behind a pause leave nothing that compaction could not forget.
+        original = structs.replace(original, is_only_rated=is_only_rated, hides_no_row=hides_no_row)
+        transaction.put(originals_of(space), key, None if row is None and hides_no_row else note_of(original))
 
     def _require_fit(self, steps: Iterable[_Step], newest: VersionEntries) -> Rejection | None:
         """Reject a lineage's steps if one of the versions that share it could not hold their items."""

@@ -1,7 +1,7 @@
 """Turns a space's merged rows into a base, a log and marks, and says which row gets whose state."""
 
 import contextlib
-from collections.abc import Mapping, Set
+from collections.abc import Container, Mapping, Set
 
 from msgspec.structs import replace
 
@@ -60,7 +60,9 @@ def leave_out(job: MergeTask, space: Space) -> None:
         job.merged.cut_off.update(spaces)
 
 
-def cut_off(job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, Mark]) -> Steps[None]:
+def cut_off(
+    job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, Mark], hidden: Container[bytes]
+) -> Steps[None]:
     """Start a space from the new version's own document, with the changes that a new log begins with."""
     given, own, merged, logged = job.edit.given.base, item_spaces(job.schema, space), job.merged, set[bytes]()
     for each, held in (yield from items_for(rows, job.schema, space, given.get(space, {}))).items():
@@ -80,7 +82,7 @@ def cut_off(job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, Ma
         if changes:
             merged.rewritten[each] = changes
     merged.cut_off.update((marks_of(space), *item_spaces(job.origin, space)))
-    if changes := (yield from changes_of_marks(written, logged, {})):
+    if changes := (yield from changes_of_marks(written, logged, {}, hidden)):
         merged.rewritten[marks_of(space)] = changes
 
 
@@ -94,23 +96,28 @@ def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]
     return changes
 
 
-def correct_marks(job: MergeTask, space: Space, written: Mapping[bytes, Mark]) -> Steps[None]:
+def correct_marks(
+    job: MergeTask, space: Space, written: Mapping[bytes, Mark], hidden: Container[bytes]
+) -> Steps[None]:
     """Record which rows are `written`, in a space that keeps its log."""
     logged, before = (yield from job.recorded.logged_keys(space)), (yield from job.recorded.marks(space))
-    if changes := (yield from changes_of_marks(written, logged, before)):
+    if changes := (yield from changes_of_marks(written, logged, before, hidden)):
         job.merged.rewritten[marks_of(space)] = changes
 
 
 def changes_of_marks(
-    written: Mapping[bytes, Mark], logged: Set[bytes], before: Mapping[bytes, Mark]
+    written: Mapping[bytes, Mark],
+    logged: Set[bytes],
+    before: Mapping[bytes, Mark],
+    hidden: Container[bytes] = (),
 ) -> Steps[list[ItemChange]]:
-    """Give a mark to each row of which the log alone would say something else."""
+    """Give a mark to each row of which the log alone would say something else, and to the `hidden` ones."""
     changes, notes, step = [], dict[Mark, bytes](), WorkSlice(10 * ITEMS_IN_A_STEP)
     for key in {**written, **before, **dict.fromkeys(sorted(logged - written.keys()))}:
         if step.is_full_after(None):
             yield
         mark, implied = written.get(key, UNWRITTEN), WRITTEN if key in logged else UNWRITTEN
-        if mark != before.get(key, implied):
-            note = None if mark == implied else notes.get(mark) or notes.setdefault(mark, note_of(mark))
+        if (wanted := mark if mark != implied or key in hidden else None) != before.get(key):
+            note = (notes.get(mark) or notes.setdefault(mark, note_of(mark))) if wanted else None
             changes.append(ItemChange(key, note, key not in before))
     return changes

@@ -10,7 +10,7 @@ from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.edits import Mode, Successors, Undo
 from tasuki.entries.following import Follower
-from tasuki.entries.items import Space
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
 from tasuki.entries.merging import layout, ranking, shortcuts
 from tasuki.entries.merging.conversion import EarlierFile, RowConversion, Write
 from tasuki.entries.merging.job import MOST_MISFITS_NAMED, MergeTask
@@ -113,7 +113,8 @@ class SpaceMerge:
         job, (key, original, schema) = self._job, held
         row, copy = original.row, self._present.get(key)
         if row and copy:
-            order = max(row.order, copy.order)  # An insert into either version ranks as an insert.
+            # An insert into either version ranks as an insert. A place in the held file means nothing here.
+            order = max(row.order, copy.order) if row.order >= FIRST_WRITTEN_ORDER else copy.order
             copied = Write(job.follower, key, replace(copy, order=order), WRITTEN, original.version, key)
             is_changed = self._mode is Mode.MERGE and self._conversion.file_has_changed(
                 copied, self._files[0]
@@ -362,7 +363,8 @@ class SpaceMerge:
             yield from ranking.rank(self._conversion, rows, present, self._files[0])
         if rates_table(job.schema, space):
             yield from layout.keep_buckets(job, rows, present, successors)
+        hidden = self._conversion.file.keys() - rows.keys()
         if may_keep_its_log and job.schema.is_writable(space) and rows == present:
             shortcuts.keep_as_it_is(job, space)
-            return (yield from layout.correct_marks(job, space, self._marks))
-        return (yield from layout.cut_off(job, space, rows, self._marks))
+            return (yield from layout.correct_marks(job, space, self._marks, hidden))
+        return (yield from layout.cut_off(job, space, rows, self._marks, hidden))

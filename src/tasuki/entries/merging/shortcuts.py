@@ -10,7 +10,7 @@ from tasuki.entries.items import ItemChange, ItemKind, Space
 from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
 from tasuki.entries.rows import SESSIONS, Items, Row, Steps, are_alike, is_a_meter, item_spaces, rates_table
-from tasuki.entries.written import Writes, marks_of
+from tasuki.entries.written import WRITTEN, Writes, marks_of, note_of
 
 
 def may_keep_its_log(job: MergeTask, space: Space) -> bool:
@@ -97,9 +97,10 @@ def patch(job: MergeTask, space: Space) -> Steps[bool]:
     for keys in chain(keys_that_differ(before, file), keys_that_differ(file, before)):
         changed.update(keys)
         yield
-    if not changed.isdisjoint(job.contents.spaces.get(marks_of(space), ())):
+    marks, plain_mark = job.contents.spaces.get(marks_of(space), {}), note_of(WRITTEN)
+    if any(marks[key] != plain_mark for key in changed & marks.keys()):
         return False
-    written = (yield from job.recorded.logged_keys(space)) if changed else set()
+    written = (yield from job.recorded.logged_keys(space)).union(changed & marks.keys()) if changed else set()
     rows, aside, changes, discarded = present.copy(), Writes(), list[ItemChange](), 0
     for key in sorted(changed):
         now, was, wanted = (_row_in(held, key) for held in (present, before, file))
@@ -118,6 +119,11 @@ def patch(job: MergeTask, space: Space) -> Steps[bool]:
     if len(rows) > job.schema.capacity(space):
         return False
     merged.result.spaces[space], merged.patched[space] = rows, changed
+    merged.patched[marks_of(space)] = changed
+    if hiding := [
+        ItemChange(each.key, plain_mark, True) for each in changes if not (each.value or each.is_new)
+    ]:
+        merged.rewritten[marks_of(space)] = hiding
     merged.large_spaces.add(space)
     merged.discarded += Counter({space.name: discarded})
     if given:
