@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tests.p4runtime.test_held_undos import resume, rows_of
 from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import NO_RULES, PLAIN, submit, undo, write
@@ -72,6 +73,17 @@ def test_a_row_that_is_modified_behind_a_pause_takes_no_rank_from_the_held_file(
     write(switch, modify=[rule(1, 12)])
     submit(switch, **PLAIN.keys(keep_entries=True))
     assert rows_of(switch) == [rule(1, 12), second]
+
+
+def test_a_write_is_judged_by_the_file_that_it_was_made_over_however_long_the_pause(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(route(1, 10), route(2, 20)))
+    write(switch, modify=[route(1, 11), route(2, 21)])
+    for _ in range(KEPT_VERSIONS + 1):
+        submit(switch, **PLAIN.keys(keep_entries=False))
+    submit(switch, **PLAIN.keys(route(1, 10), route(2, 22)))
+    assert sorted(rows_of(switch), key=str) == [route(1, 11), route(2, 22)]
 
 
 def test_a_const_entry_of_the_last_file_is_no_row_that_the_next_file_changes(new_switch):

@@ -216,7 +216,7 @@ def _possible_losses(state: State) -> Iterator[LostBlob]:
             yield LostBlob(
                 digest, message, vital=kept.number in (deployment.version, deployment.live_version)
             )
-        files = {kept.submitted, kept.file}
+        files = {kept.submitted, kept.file}.union(*kept.held_files.values())
         for digest in files - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
             yield LostBlob(digest, message, vital=False)
         if kept.given_presets:

@@ -144,7 +144,7 @@ class EntriesEdit:
     undo: Undo | None = None
     last_ranks: Ranks | None = None
     held_files: Mapping[int, Catalog] = field(default_factory=dict)
-    """By their numbers, the files of the kept versions that have been written to, and have never served."""
+    """By their numbers, the files of the versions that have been written to, and have never served."""
 
 
 @dataclass(slots=True)

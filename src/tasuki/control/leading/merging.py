@@ -54,7 +54,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, version_key
 from tasuki.rollout.counts.counters import counting_copies
 from tasuki.rollout.model import history
-from tasuki.rollout.model.deployment_records import EntriesChange, Version
+from tasuki.rollout.model.deployment_records import EntriesChange, HeldFiles, Version
 from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.split import tables_left_out
 from tasuki.values.digests import digest
@@ -62,6 +62,8 @@ from tasuki.writes import KeptEntries
 
 _MODES = {None: Mode.MERGE, True: Mode.KEEP, False: Mode.REPLACE}
 """By a document's `keep_entries`."""
+_MOST_HELD_FILES = 100
+"""Bounds what an endless pause can store. A write over an earlier held file stays, whatever a file says."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -221,7 +223,7 @@ class Merging:
         return replace(
             outcome,
             document=replace(document, blobs=blobs),
-            change=replace(change, row_texts=tuple(sorted(row_texts))),
+            change=replace(change, row_texts=tuple(sorted(row_texts)), held_files=await self._held_files()),
         )
 
     async def _drift(self, merged: Merged) -> Drift:
@@ -430,7 +432,8 @@ class Merging:
         ) if body else document, is_rekeyed
 
     async def _edit(self, document: EditDocument, file: str, undo: Undo | None) -> EntriesEdit:
-        origin, held = self._version(self._origin), await self._files_written_over()
+        origin = self._version(self._origin)
+        held = {number: file for number, (file, *_) in (await self._held_files()).items()}
         has_its_own = file == self._own_file
         others = list({origin.file, *held.values(), *([] if has_its_own else [file])})
         given, *found = await asyncio.gather(
@@ -449,16 +452,20 @@ class Merging:
             {number: files[each] for number, each in held.items()},
         )
 
-    async def _files_written_over(self) -> dict[int, str]:
-        """Name the file of each kept version after the origin that has been written to, or may yet be."""
-        if self._origin == self.known.version:
+    async def _held_files(self) -> HeldFiles:
+        """Name the file of each version after the origin that has been written to, or may yet be."""
+        latest, written = self._version(self.known.version), set[int]()
+        if latest.number == self._origin:
             return {}
-        numbers = {
-            self.known.version,
-            *await self.leader.entries.written_later_versions(self.known, self._origin),
+        with contextlib.suppress(
+            NotFoundError
+        ):  # The entries are damaged, and this very edit may repair them.
+            if latest.held_files and not self.leader.entries.has_only_its_file(self.known, self._origin):
+                written = await self.leader.entries.written_later_versions(self.known, self._origin)
+        earlier = sorted(written & latest.held_files.keys())[-_MOST_HELD_FILES:]
+        return {number: latest.held_files[number] for number in earlier} | {
+            latest.number: (latest.file, *latest.row_texts)
         }
-        versions = (self.leader.state.versions.get(version_key(self.known.id, each)) for each in numbers)
-        return {each.number: each.file for each in versions if each}
 
     async def _revised(
         self, kept: Schema | None, document: EditDocument, compiled: Compiled

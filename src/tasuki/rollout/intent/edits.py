@@ -193,6 +193,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         amends=bool(edit.inheritance and edit.inheritance.amends),
         own_rows=edit.entries.own_rows,
         ranks=edit.entries.ranks,
+        held_files=edit.entries.held_files,
         written_sets=edit.entries.written_sets,
         amended_sets=edit.entries.amended_sets,
         disputed=edit.entries.disputed,

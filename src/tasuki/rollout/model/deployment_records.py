@@ -28,6 +28,8 @@ from tasuki.split.result import COMPILER_VERSION
 KEPT_VERSIONS = 10
 """Unless a deployment asks for more."""
 
+HeldFiles = Mapping[int, tuple[str, ...]]
+"""By a version's number, its `file` and then its `row_texts`."""
 DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
 """Each register with an enum, and the numbers that two versions give to other members."""
 
@@ -78,6 +80,8 @@ class Version:
     """The value sets that are written, each with what a row's mark has as `restored_in`."""
     amended_sets: tuple[str, ...] = ()
     """Those of them that a controller has written to this very version, or by making it."""
+    held_files: HeldFiles = field(default_factory=dict)
+    """Of the versions that it has passed over and that were written to, which a long pause would forget."""
     is_passed_over: bool = False
     """Whether a later version has started from an earlier one, so that it has changed nothing."""
     disputed: DisputedNumbers = ()
@@ -100,7 +104,7 @@ class Version:
     def blobs(self) -> set[str]:
         documents = self.document, self.submitted, self.file
         for_undos = *self.set_aside_by_number.values(), self.own_rows, self.ranks, self.given_presets or ""
-        return {*documents, *for_undos, *self.row_texts} - {""}
+        return {*documents, *for_undos, *self.row_texts}.union(*self.held_files.values()) - {""}
 
     @property
     def set_aside_by_number(self) -> dict[int, str]:
@@ -127,6 +131,7 @@ class EntriesChange:
     ranks: str = ""
     written_sets: Mapping[str, int] = field(default_factory=dict)
     amended_sets: tuple[str, ...] = ()
+    held_files: HeldFiles = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
