@@ -32,7 +32,7 @@ because a racing write must fit the coming version. As a verdict of the gate it 
 
 ## Details that entries.md leaves out
 
-They hold as of 0.7.0. [The manual](../../docs/reference/entries.md) has the rules that they refine.
+They held in 0.7.0. Rows have since [come to start from the version that serves too](recording-writes.md), which ends the rules for them. [The manual](../../docs/reference/entries.md) has the rules that they refine.
 
 **A version that never served has changed nothing**, whether it was paused, undone or overtaken: the next version takes its cells, shapes and presets from the one
 that serves. So it does the written rows of a table, action profile, meter or value set that was removed, and it needs `accept_loss` again to do without them.

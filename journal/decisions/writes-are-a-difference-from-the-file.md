@@ -1,5 +1,7 @@
 # Written rows are whatever the entries differ by from the last file
 
+This held from 0.5.0 to 0.7.0. [Writes are now recorded.](recording-writes.md)
+
 ## The problem
 
 A second `tasuki apply` replaced the entries. A tenant wrote 500 rows, applied a program with a larger table, and was told that "1 write" was

@@ -453,15 +453,15 @@ class Merging:
         )
 
     async def _held_files(self) -> HeldFiles:
-        """Name the file of each version after the origin that has been written to, or may yet be."""
+        """Name the file of each version after the serving one that has been written to, or may yet be."""
         latest, written = self._version(self.known.version), set[int]()
-        if latest.number == self._origin:
+        if (serving := self._serving_release) is None or serving.version == latest.number:
             return {}
         with contextlib.suppress(
             NotFoundError
         ):  # The entries are damaged, and this very edit may repair them.
-            if latest.held_files and not self.leader.entries.has_only_its_file(self.known, self._origin):
-                written = await self.leader.entries.written_later_versions(self.known, self._origin)
+            if latest.held_files and not self.leader.entries.has_only_its_file(self.known, serving.version):
+                written = await self.leader.entries.written_later_versions(self.known, serving.version)
         earlier = sorted(written & latest.held_files.keys())[-_MOST_HELD_FILES:]
         return {number: latest.held_files[number] for number in earlier} | {
             latest.number: (latest.file, *latest.row_texts)
