@@ -265,4 +265,4 @@ def route_hand_overs(
             message = (
                 f"{holder} cannot reach {receiver}, so its cells of {', '.join(names)} are not handed over."
             )
-            yield Reason("no_path", message, subjects=names)
+            yield Reason("no_path", message, subjects=(*names, holder))

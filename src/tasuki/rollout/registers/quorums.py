@@ -1,12 +1,12 @@
 """Which members have a register's latest writes, and how many of them must hand it over.
 
-This only foresees what the nodes will find, by the rules of `forwarding/terms.py`. The one decision here on
-which a right answer depends is `has_lost_its_copy`: see rule 3 in `keeping.py`.
+This only foresees what the nodes will find, by the rules of `forwarding/terms.py`. A right answer depends on
+two decisions here: `has_lost_its_copy`, for which see rule 3 in `keeping.py`, and `_vote_by_concession`.
 """
 
 from collections.abc import Iterator, Set
 from dataclasses import replace
-from itertools import chain, combinations
+from itertools import chain, combinations, permutations
 
 from tasuki.forwarding.terms import NO_VOTE, Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
 from tasuki.p4 import is_added
@@ -38,7 +38,7 @@ def as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> R
     if unsure := {each for each, standing in standings.items() if standing and standing.may_lack_writes}:
         replicas = replace(replicas, unsure=tuple(sorted(unsure.union(replicas.unsure))))
     if arbiter is None:
-        return replicas
+        return replace(replicas, vote=_vote_by_concession(situation, register, replicas))
     holding = holding_of(situation, arbiter, register)
     if not (vote := holding.votes.get(number, Vote())).is_final:
         return replicas
@@ -46,6 +46,24 @@ def as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> R
     return replace(
         replicas, arbiter=arbiter if holding.cells_of else None, vote=vote if has_followed else NO_VOTE
     )
+
+
+def _vote_by_concession(situation: Situation, register: str, replicas: ReplicaSet) -> Vote | None:
+    """Stand in for the vote of a lost arbiter, once one holder has ended its term without having won.
+
+    That holder has shown no write by the arbiter's receipts in its last round. So the other holder has every
+    visible write, if it has come as far, and need not reach the first to learn that.
+    """
+    standings = standings_of(situation, register, replicas)
+    winners = {}
+    for loser, winner in permutations(standings, 2):
+        lost = standings[loser]
+        has_restarted = replicas.generation in situation.state.node(loser).on_disk or lost.may_lack_writes
+        if lost.is_over and not (lost.is_decisive or has_restarted) and lost.round <= standings[winner].round:
+            winners[winner] = lost.round
+    if len(winners) == 2 and replicas.vote != NO_VOTE:
+        return Vote(min(winners.values()) - 1, is_final=True)  # It spares both.
+    return replicas.vote or next((Vote(last, each, is_final=True) for each, last in winners.items()), None)
 
 
 def holding_of(situation: Situation, node: str, register: str) -> Holding:

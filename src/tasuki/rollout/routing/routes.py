@@ -17,10 +17,17 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import note_owner
-from tasuki.rollout.registers import standbys
+from tasuki.rollout.registers import handovers, standbys
 from tasuki.rollout.routing import buffering, drain_plan, rest, schedule, usable_copies
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
-from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
+from tasuki.rollout.routing.harms import (
+    NO_ROUTES,
+    harm,
+    needless_harm,
+    newly_stranded,
+    unrouted_hand_overs,
+    worsened_links,
+)
 from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.routing.phases import note_detour
 from tasuki.rollout.routing.router import Router, route_job, usual_nodes
@@ -55,6 +62,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         or is_outdated(state, current)
         or current.is_withheld != deployment.withholds(release)
         or any(is_gone(situation, each) for each in current.routing.awaited_standbys)
+        or _awaits_a_needless_hand_over(situation, current, release)
         or standbys.is_another_standby_due(situation, current, release)
         or standbys.has_room_come_free(situation, current, release)
         or _gains_from_what_is_back(situation, current, release)
@@ -82,6 +90,15 @@ def _has_other_hosts(situation: Situation, current: Generation, release: Release
         [[host for host in row if host not in away] for row in each] for each in (hosts, current.hosts)
     )
     return usable != used
+
+
+def _awaits_a_needless_hand_over(situation: Situation, current: Generation, release: Release) -> bool:
+    """Say whether a register has no owner for want of a route from a holder that is no longer needed."""
+    ownerless = current.keepers.keys() - current.routing.holders.keys()
+    if not (ownerless and (unrouted := unrouted_hand_overs(current.routing))):
+        return False
+    sources = set[str]().union(*handovers.sources(situation, current, release).values())
+    return all(sources.isdisjoint(reason.subjects) for reason in unrouted)
 
 
 def _must_give_entries_back(situation: Situation, current: Generation) -> bool:
