@@ -2,6 +2,7 @@
 
 import pytest
 
+from tasuki.forwarding import Phase
 from tasuki.rollout import Situation, State, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
@@ -149,6 +150,20 @@ def with_a_dead_arbiter_and_the_standby_cut_off() -> Scenario:
     cut_links(cluster, standby, cluster.fabric.neighbours[standby])
     cluster.wait(25)
     return cluster
+
+
+def test_flows_go_on_if_the_standby_is_cut_off_as_the_dead_arbiter_is_replaced():
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    on_spines(cluster, "X")
+    cluster.settle()
+    (_, standby), first = holders(cluster), cluster.leader.state.current("a")
+    cluster.fail_node(first.routing.arbiters["a:r0"], "kill", 1000)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    cluster.until(lambda: cluster.situation.reached(standby, cluster.leader.state.newest("a"), Phase.READY))
+    cut_links(cluster, standby, cluster.fabric.neighbours[standby])
+    cluster.wait(6)
+    assert all_arrive(cluster)
+    assert not losses(cluster)
 
 
 @known_issue("Packets wait at the owner, on routes that only their own version can finish.")

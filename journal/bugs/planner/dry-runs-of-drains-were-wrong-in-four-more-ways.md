@@ -4,9 +4,9 @@
 
 **Cause.** 1. The dry run moved the copies, and left the old routes with their holders. 2. The planner places such a version again, and the dry run did not. 3. The rehearsal took the deployment for stranded, so any outage seemed harmless, but its real routes stay until the flip. 4. It asked for all three copies or none.
 
-**Fix.** 1. The old routes go with the move. 2. The dry run makes that move too, and claims again. 3. The rehearsal keeps those routes, and takes none of their switches. 4. It settles for `min_copies`, and its spare follows.
+**Fix.** 1. The old routes go with the move. 2. The dry run makes that move too, and those that it had obstructed, and claims again. 3. The rehearsal keeps those routes, and takes none of their switches. 4. It settles for `min_copies`, and its spare follows.
 
-**Test.** The simulator's `--room`, seeds 146, 132, 125 and 217, in `tests/simulator/test_room.py`.
+**Test.** The simulator's `--room`, seeds 146, 132 and 436, 125 and 217, in `tests/simulator/test_room.py`.
 
 **Cost.** None that was measured.
 

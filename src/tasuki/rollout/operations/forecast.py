@@ -156,8 +156,7 @@ def forecast_drain(
         _without_deleted(present), name, names, allow_drops=allow_drops
     )
     claimed = yield from claim(draft)
-    # A paused version that is found to hold the drain up is placed again.
-    if moves := {key: move for key, move in wanted_moves(claimed).items() if move.afresh}:
+    if moves := _second_moves(claimed, stuck):
         yield from _suppose_moves(claimed, moves, moved, stuck)
         claimed.memory.drains.clear()
         claimed = yield from claim(claimed)
@@ -180,6 +179,14 @@ def forecast_drain(
         degraded=tuple(sorted(_lacking_copies(claimed, frozenset(drained)))),
         fullest_links=(yield from in_worker(claimed, _fullest_links)),
     )
+
+
+def _second_moves(claimed: Situation, stuck: Reasons) -> dict[str, ReleaseMove]:
+    """Give the moves of paused versions that hold the drain up, and those that such a version obstructed."""
+    moves = wanted_moves(claimed)
+    obstructed = {name for name, reasons in stuck.items() if reasons[0].code == "rollout"}
+    first = {key: move for key, move in moves.items() if move.afresh}
+    return first | {key: move for key, move in moves.items() if move.old.chain.name in obstructed}
 
 
 def _lacking_copies(claimed: Situation, drained: frozenset[str]) -> Iterator[str]:
@@ -258,6 +265,7 @@ def _suppose_moves(
             draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
         else:
             made.update(outcome)
+            stuck.pop(deployment.name, None)
             _suppose_routes_closed(draft, deployment.id)
     moved |= made
 
