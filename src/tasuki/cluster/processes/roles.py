@@ -51,7 +51,7 @@ class NodeRunner:
         self._read_at_ns = written_at_ns
 
     def run(self, name: str, boot: str) -> None:
-        configure_logging(name)
+        configure_logging(name, may_wait=False)
         self._runs[name](boot=boot, disk=self._state.disk(name))
 
 
@@ -84,6 +84,7 @@ def _run_control(state: StateFolder, name: str) -> None:
             machines={machine: blueprint.control_on(machine) for machine in blueprint.machines},
             machines_for_nodes=tuple(blueprint.all_probe_ports()),
             removed_machines=blueprint.removed_machines,
+            added_in=blueprint.added_in,
             layout=blueprint.layout,
             clock_origin_us=blueprint.clock_origin_us or 0,
             certificate_files=tuple(
