@@ -95,7 +95,7 @@ def test_an_edit_keeps_written_rows_or_says_how_many_it_discards(app):
     assert (app.answer_to(2), app.answer_to(1)) == (50, 7)
     app.client.write("app", insert=chain(3, 51))
     app.client.wait_until_live("app", app.client.restore("app", 1).version)
-    assert app.edit(mark=9).discarded_rows == 0
+    assert app.edit(mark=9).discarded_rows == 1  # The row that version 2 had kept against its file.
     assert (app.answer_to(3), app.answer_to(1)) == (51, 9)
     written = 2 * len(chain(2, 50))
     assert app.client.plan("app", app.body(keep_entries=False)).discarded_rows == written

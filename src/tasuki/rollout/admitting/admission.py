@@ -204,7 +204,8 @@ class Admission:
             return None
         if not (failed := rest.unhealed(self._now())) and self._now().observed.mishaps == mishaps:
             return None
-        draft = rest.healed(self._now())
+        # In the healed draft a waiting version has gone live, so it has another inheritance.
+        draft, submission = rest.healed(self._now()), replace(submission, inheritance=None)
         if isinstance((yield from Admission(lambda: draft, self._splitters)._propose(submission)), Refusal):
             return None
         down = failed & self._now().observed.down.keys()
