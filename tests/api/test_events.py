@@ -62,6 +62,7 @@ def test_a_maintenance_folds_into_a_line_for_each_kind_of_step():
     ]
     found = [(each.kind, each.count, list(each.switches)) for each in shown(steps, folded=True)]
     assert found == [("drained", 600, names), ("reprogrammed", 600, names)]
+    assert shown(steps[:6], folded=True)[0].message == "s2 is drained. Likewise s0, s1."
 
 
 def test_repeats_after_a_quiet_time_and_the_audit_trail_stay_apart():

@@ -102,6 +102,19 @@ def test_an_unchanged_file_is_refused_while_a_written_row_breaks_its_tests(rig, 
     assert rig.client.deployment("same").version == 1
 
 
+def test_apply_warns_of_what_it_leaves_out_and_a_traced_test_expects_no_timestamp(rig, tmp_path):
+    now = p4.Field(p4.EGRESS_SPEC.header, "ingress_global_timestamp")
+    stamping = samples.step("stamp", p4.Assign(samples.OUT, now), p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))
+    program = json.loads(p4.dump_program(samples.program([stamping])))
+    program["deparsers"][0]["primitives"] = [{"op": "log_msg", "parameters": []}]
+    acknowledged = rig.client.apply("stamps", body(vni := rig.vni(), program=program, entries={}))
+    assert [each.code for each in acknowledged.warnings] == ["log_messages"]
+    rig.client.wait_until_live("stamps", 1)
+    traced = tasuki(rig, "trace", "stamps", "--port", 1, "--frame", MARKED.hex(), "--as-test", "-o", "json")
+    tests = [json.loads(traced.stdout)]
+    assert not rig.client.plan("stamps", body(vni, program=program, entries={}, tests=tests)).reasons
+
+
 # Files and versions that wait
 
 

@@ -52,3 +52,9 @@ def test_addresses_are_shown_as_such_and_wildcards_left_out():
         "hdr.ipv4.dstAddr=10.0.0.0/8 hdr.ipv6.srcAddr=::1&&&::ff meta.flow_count=16777216",
         "Ingress.forward dstAddr=08:00:00:00:01:11 port=2",
     ]
+
+
+@pytest.mark.parametrize("word", ["dstPort=1024..", "dstPort=..80", "srcAddr=::/129", "dstAddr=10.8.0.0/40"])
+def test_a_match_that_lacks_an_end_or_is_longer_than_its_key_is_an_error(word):
+    with pytest.raises(InputError, match=word.partition("=")[0]):
+        rows.parse_row(TABLE, [word])

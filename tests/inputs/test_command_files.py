@@ -225,3 +225,36 @@ def test_a_prefix_counts_the_padding_of_a_key_that_is_not_whole_bytes(length, ma
     )
     ours = interpret(program, p4.load_entries(entries, program), packets)
     assert [shown_in(out) for _, out in ours] == [7] * matched + [1] * (4 - matched)
+
+
+def test_of_rows_with_one_priority_the_one_in_the_lowest_slot_wins():
+    script = """
+    table_add rules show 9&&&0xffff 0->100 => 31 5
+    table_add rules show 0&&&0 0->100 => 32 5
+    table_delete rules 0
+    table_add rules show 1&&&1 0->100 => 33 5
+    """
+    assert [shown_in(out) for _, out in sent(script, [frame(RULES, small=1, kind=60)])] == [33]
+
+
+def test_group_0_is_no_error_and_no_group():
+    assert "multicast_group_entries" not in entries_from_commands(b"mc_mgrp_create 0", PROGRAM, "s1.txt")
+
+
+DEFAULT_GROUP = """act_prof_create_group picker
+table_indirect_set_default_with_group spread 0
+act_prof_create_member picker show 51
+act_prof_create_member picker show 52
+act_prof_add_member_to_group picker 0 0
+act_prof_add_member_to_group picker 1 0
+"""
+
+
+def test_a_default_group_of_several_members_is_reported_with_its_line():
+    with pytest.raises(InputError, match=r"^s1\.txt: line 2: the default of table .* is a group of 2"):
+        sent(DEFAULT_GROUP, [])
+
+
+@pytest.mark.xfail(raises=InputError, reason="A table's default is one action.")
+def test_a_default_group_spreads_the_misses_over_its_members():
+    assert {shown_in(out) for _, out in sent(DEFAULT_GROUP, SPREAD_FRAMES)} == {51, 52}

@@ -20,12 +20,15 @@ def assert_that_a_is_set(document: dict, place: str, name: str) -> None:
     if place == "parser":
         start = next(each for each in document["parsers"][0]["parse_states"] if each["name"] == "start")
         start["parser_ops"].append({"op": "primitive", "parameters": [primitive]})
+    elif place == "deparser":
+        log = {"op": "log_msg", "parameters": [{"type": "string", "value": "sent"}]}
+        document["deparsers"][0]["primitives"] = [log, primitive]
     else:
         next(each for each in document["actions"] if each["name"] == place)["primitives"].insert(0, primitive)
 
 
 @pytest.mark.parametrize("name", ["assert", "assume"])
-@pytest.mark.parametrize("place", ["parser", "first", "sends", "leaves"])
+@pytest.mark.parametrize("place", ["parser", "first", "sends", "leaves", "deparser"])
 def test_only_a_packet_whose_assertion_fails_is_dropped(place, name):
     sends = samples.step("sends", p4.Assign(p4.EGRESS_SPEC, p4.Const(2)), p4.Exit())
     first = replace(samples.step("first", p4.Assign(samples.B, p4.Const(3))), next="sends")

@@ -16,6 +16,11 @@ def in_pipeline(**parts):
     return {"pipelines": [{kind: [part | LINE] for kind, part in parts.items()}]}
 
 
+def in_parser(op: str):
+    steps = [{"op": "extract", "parameters": [{}]}, {"op": "primitive", "parameters": [{"op": op} | LINE]}]
+    return {"parsers": [{"parse_states": [{"parser_ops": steps}]}]}
+
+
 def in_action(op: str, *parameters):
     return {"actions": [{"primitives": [{"op": op, "parameters": parameters} | LINE]}] * 2}
 
@@ -30,6 +35,8 @@ def in_action(op: str, *parameters):
             "ecmp",
         ),
         (in_action("log_msg"), "log_messages", "log_msg"),
+        ({"deparsers": in_action("log_msg")["actions"]}, "log_messages", "log_msg"),
+        (in_parser("log_msg"), "log_messages", "log_msg"),
     ],
 )
 def test_each_use_is_found_once_with_its_line(document, kind, name):

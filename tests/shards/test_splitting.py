@@ -164,3 +164,9 @@ def test_tables_that_fit_a_switch_but_not_beside_their_counter_are_split_all_the
     rows = (p4.Entry((p4.Masked(3, 0xFFFF),), (p4.Call("show", (7,)),), 1),)
     entries = p4.Entries({tables[-1].name: p4.TableEntries(rows)})
     assert not differences(program, found, entries, [(1, frame(key)) for key in (3, 4, 3)])
+
+
+@pytest.mark.parametrize(("kind", "is_proven"), [("ternary", True), ("exact", False)])
+def test_the_memory_of_a_route_proves_nothing_of_a_table_that_could_be_steered(kind, is_proven):
+    refusal = split_for(lookup_program(2000, kind), replace(LIMITS, max_segments=3))
+    assert {(each.code, each.proven) for each in refusal.reasons} >= {("sram", is_proven)}

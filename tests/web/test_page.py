@@ -38,11 +38,32 @@ def test_a_link_signs_in_once(page, rig):
     link = rig.client.page_link()
     page.goto(link)
     expect(page.locator(".map .node")).to_have_count(NODES)
+    page.goto(link)
+    expect(page.locator("#notices")).to_contain_text("has been used")
+    session = page.evaluate("sessionStorage.getItem('tasuki-token')")
     page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_text("tasuki page")).to_be_visible()
+    assert rig.http(session).get("/v1/cluster").status_code == 401
     page.reload()
     expect(page.get_by_text("tasuki page")).to_be_visible()
     page.goto(link)
     expect(page.get_by_role("alert")).to_contain_text("has been used")
+
+
+def test_a_shared_address_is_shown_after_the_sign_in(page, visit, rig):
+    page.goto(f"{rig.leader}/#view=events")
+    expect(page.get_by_text("tasuki page")).to_be_visible()
+    visit()
+    expect(page).to_have_title(re.compile("^Events"))
+
+
+@pytest.mark.parametrize("destination", [" 10.0.0.2:80 ", "[2001:db8::2]:80"])
+def test_a_trace_takes_spaces_and_ipv6_with_no_source(page, visit, rig, destination):
+    rig.deploy("app", rig.vni())
+    visit(view="entries", deployment="app")
+    page.get_by_label("To", exact=True).fill(destination)
+    page.get_by_role("button", name="Trace").click()
+    expect(page.get_by_text("Its route:")).to_be_visible()
 
 
 def test_without_tls_the_page_takes_no_token_and_sends_none(page, visit, rig):
@@ -211,7 +232,9 @@ def test_a_silent_machine_is_named_once_and_its_stranded_tenants_are_not_live(pa
     failures = [{"role": "switch", "name": SPINE, "since_s": 0}]
     cluster = rig.client.cluster().model_dump() | {"machines_down": [silent], "failures": failures}
     stranded = rig.client.deployment("app").model_dump() | {
-        "stranded": [{"code": "no_path", "message": "None."}]
+        "stranded": [{"code": "no_path", "message": "None."}],
+        "health": "down",
+        "shown_state": "stranded",
     }
     page.route(re.compile(r"/v1/cluster(\?|$)"), lambda route: route.fulfill(json=cluster))
     page.route(re.compile(r"/v1/deployments(\?|$)"), lambda route: route.fulfill(json=[stranded]))

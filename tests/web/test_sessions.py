@@ -1,7 +1,10 @@
 """What the page holds in place of a token can only read, and ends when a stranger could be sent it."""
 
+import signal
+
 import httpx
 
+from tasuki.rollout.model.sign_outs import MOST_LISTED, SignOuts
 from tests.cluster.test_up import tasuki
 from tests.support.cluster import body, running_rig
 
@@ -60,3 +63,23 @@ def test_a_session_and_a_code_end_when_the_cluster_stops(tmp_path):
     with running_rig(tmp_path) as rig:
         assert caller_of(rig, session) is None
         assert redeem(rig, unused).status_code == 401
+
+
+def test_signing_out_ends_that_session_alone_and_for_every_leader(tmp_path):
+    with running_rig(tmp_path) as rig:
+        ended, other = (redeem(rig, new_code(rig)).json() for _ in range(2))
+        with rig.http(ended) as http:
+            assert [http.delete("/session").status_code for _ in range(2)] == [204, 204]
+        assert (caller_of(rig, ended), caller_of(rig, other)) == (None, "operator")
+        rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
+        rig.client.deployments()
+        assert (caller_of(rig, ended), caller_of(rig, other)) == (None, "operator")
+
+
+def test_no_session_comes_back_when_the_list_of_sign_outs_is_cut_short():
+    sessions, ended = [(serial // 2, str(serial)) for serial in range(3 * MOST_LISTED)], SignOuts()
+    for each in sessions:
+        ended = ended.joined(SignOuts((each,)))
+    assert len(ended.listed) == MOST_LISTED
+    assert all(map(ended.has_ended, sessions))
+    assert not ended.has_ended((2 * MOST_LISTED, "new"))

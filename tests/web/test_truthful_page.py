@@ -216,9 +216,10 @@ def test_a_deployment_is_called_stranded_only_if_none_of_its_flows_has_a_path(pa
     shown = api.Deployment.model_validate(rig.client.deployment("app").model_dump() | lacks_a_path)
     page.route(re.compile(r"/v1/deployments(\?|$)"), lambda route: route.fulfill(json=[shown.model_dump()]))
     visit()
-    expect(page.locator(".panel section", has_text="Not fully live").locator(".badge")).to_have_text(
-        [word, health]
-    )
+    expect(page.locator('dt:text-is("Live") + dd')).to_have_text(f"{int(word == 'live')} / 1")
+    badges = page.locator(".panel section", has_text="Not fully live").locator(".badge")
+    expect(badges).to_have_text([] if word == "live" else [word, health])
+    expect(page.locator(".panel section", has_text="Not healthy").locator(".badge")).to_have_text([health])
     assert shown.shown_state == word
 
 

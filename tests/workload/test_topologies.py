@@ -181,7 +181,7 @@ def test_topohub_gives_each_city_a_rack():
     ("name", "text", "complaint"),
     [
         ("a.graphml", "<graphml><graph", "a.graphml is not GraphML"),
-        ("a.graphml", "", "has 0 graphs"),
+        ("a.graphml", "<graphml/>", "has 0 graphs"),
         (
             "a.graphml",
             GRAPHML.replace("</graph>", '</graph><graph edgedefault="undirected"></graph>'),
@@ -214,3 +214,19 @@ def test_an_unknown_source_gets_an_example(source):
 def test_a_lab_with_an_empty_name_is_named_after_its_file(tmp_path):
     fabric, _ = imported(tmp_path / "ring.yml", LAB.replace("name: lab", "name:"))
     assert fabric.name == "ring"
+
+
+def test_graphml_needs_none_of_its_optional_attributes(tmp_path):
+    text = """<graphml xmlns="http://graphml.graphdrawing.org/xmlns">
+      <key id="shape" for="node" yfiles.type="nodegraphics"/>
+      <key id="unused" attr.name="year" attr.type="integer"/>
+      <key id="name" attr.name="label"/>
+      <key id="mbps" for="edge"><default>250</default></key>
+      <graph>
+        <edge source="a" target="b"/>
+        <node id="a"><data key="name">east</data><data key="shape"><box/></data></node>
+        <node id="group"><graph><node id="b"/></graph></node>
+      </graph>
+    </graphml>"""
+    fabric, _ = imported(tmp_path / "drawn.graphml", text)
+    assert (sorted(fabric.switches), fabric.capacity_mbps["east", "b"]) == (["b", "east"], 250)

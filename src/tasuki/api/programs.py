@@ -227,6 +227,8 @@ class Trace(Document):
     """Where `drop` is "program": the statement, its line, and what led to it."""
     changed_fields: dict[str, Value] = Field(default_factory=dict)
     """The fields that differ between the packet that enters and the packet that leaves, except checksums."""
+    varying_fields: tuple[str, ...] = ()
+    """The `changed_fields` that would differ with the clock at 0 and fresh registers, as in a test."""
     serves: bool = True
     """False for a file, or a version that waits.
 

@@ -61,18 +61,20 @@ def _parse_match(text: str, key: api.TableKey) -> object:
     if key.kind == "exact":
         return text
     first, separator, second = text.partition(SEPARATORS[key.kind])
+    if separator and not (first and second):
+        raise InputError(f"{key.name}: {text!r} needs a value on each side of {separator!r}.")
     if key.kind == "range":
-        return [first, second or first]
+        return [first, second if separator else first]
     if key.kind == "lpm":
-        return [first, _prefix_length(second) if separator else key.bits]
+        return [first, _prefix_length(second, key) if separator else key.bits]
     value, slash, length = text.partition("/")
     if separator:
         return [first, second]
-    ones = min(_prefix_length(length), key.bits) if slash else key.bits
+    ones = _prefix_length(length, key) if slash else key.bits
     return [value, hex((1 << key.bits) - (1 << key.bits - ones))]
 
 
-def _prefix_length(text: str) -> int:
-    if not text.isdecimal():
-        raise InputError(f"{text!r} is not a prefix length.")
+def _prefix_length(text: str, key: api.TableKey) -> int:
+    if not (text.isdecimal() and len(text) < 10 and int(text) <= key.bits):
+        raise InputError(f"{key.name}: {text!r} is not a prefix length from 0 to {key.bits}.")
     return int(text)

@@ -59,7 +59,11 @@ def expecting(trace: api.Trace) -> dict[str, Any]:
         return {"drop": True}
     if trace.drop:
         raise InputError(f"The fabric drops this packet as {trace.drop}, and a test runs only the program.")
-    fields = {name: _as_written(name, value) for name, value in trace.changed_fields.items()}
+    fields = {
+        name: _as_written(name, value)
+        for name, value in trace.changed_fields.items()
+        if name not in trace.varying_fields
+    }
     return {"out_port": trace.out_port, **({"fields": fields} if fields else {})}
 
 

@@ -358,6 +358,7 @@ class _Schedule:
         for name, tenant in self._tenants.items():
             if tenant.placed:
                 chain, placement = self._bookings.placed[name]
+                chain = replace(chain, warnings=chain.warnings_at(self._network.fabric.mtu_bytes))
                 placed.append(PlannedDeployment(chain, placement, tenant.placed))
             else:
                 refused[name] = tenant.refusal(self._network)

@@ -76,8 +76,12 @@ def _of_shortest_paths(site: Site) -> Iterator[Reason]:
             f"The shortest path of {', '.join(flows)} has up to {most} hops,"
             f" and max_hops is {service.max_hops}."
         )
-        remedy = f"Raise max_hops to {max(most, len(site.chain.segments))} or more."
+        remedy = f"Raise max_hops to {max(most, _segments_on_a_route(site.chain))} or more."
         yield Reason("max_hops", message, most, service.max_hops, proven, subjects=flows, remedy=remedy)
+
+
+def _segments_on_a_route(chain: Chain) -> int:
+    return len(chain.segments) - len(chain.forks.further_shards)
 
 
 def _of_demand(site: Site) -> Iterator[Reason]:
@@ -230,7 +234,7 @@ def of_hops(chain: Chain, hops: int) -> Reason:
     """Says that the best route found has too many `hops`."""
     limit = chain.service.max_hops
     message = (
-        f"The best route found through {len(chain.segments)} segment(s) has {hops} hops,"
+        f"The best route found through {_segments_on_a_route(chain)} segment(s) has {hops} hops,"
         f" and max_hops is {limit}."
     )
     return Reason("max_hops", message, hops, limit, remedy=f"Raise max_hops to {hops}.")

@@ -94,6 +94,16 @@ class Chain:
         """Return the longest frame that may enter, on a fabric of this MTU."""
         return min(mtu_bytes - self.metadata_bytes, self.frame_limit_bytes or mtu_bytes)
 
+    def warnings_at(self, mtu_bytes: int) -> tuple[Reason, ...]:
+        """Return all that its split leaves out or limits, on a fabric of this MTU."""
+        message = (
+            "Its MTU is lower than the fabric allows, since its segments keep only 2 KB of what its parser"
+            " skips or overwrites. The plain split has no such limit, and takes over if it fits."
+        )
+        remedy = "Extract into a header stack, or skip by a narrower field."
+        limited = [Reason("frames_limited", message, remedy=remedy)] * self.limits_frames(mtu_bytes)
+        return *self.warnings, *limited
+
     def limits_frames(self, mtu_bytes: int) -> bool:
         """Say whether its split keeps out frames that the links would carry."""
         return self.tenant_mtu_bytes(mtu_bytes) < mtu_bytes - self.metadata_bytes

@@ -21,6 +21,7 @@ from tasuki.shards.dividing import Divider, sharded_entries, sharded_presets
 from tasuki.shards.forks import Forks
 from tasuki.shards.rewriting import program_for_banks, sharded_program
 from tasuki.shards.sharding import UNSHARDED, ArrayShards, Sharding, Slice, TableShards, shard_name
+from tasuki.shards.steering import has_keys_to_steer_by
 
 __all__ = [
     "MOST_SHARDS",
@@ -31,6 +32,7 @@ __all__ = [
     "Sharding",
     "Slice",
     "TableShards",
+    "has_keys_to_steer_by",
     "choose_sharding",
     "program_for_banks",
     "shard_name",

@@ -27,6 +27,10 @@ def can_be_steered(table: p4.Table, program: p4.Program) -> bool:
     """Egress cannot choose a port, and const entries are in no bank."""
     if table.name not in program.ingress.nodes or table.const_entries or _may_reorder(table, program):
         return False
+    return has_keys_to_steer_by(table, program)
+
+
+def has_keys_to_steer_by(table: p4.Table, program: p4.Program) -> bool:
     others = [key.kind for key in table.keys if key.kind != "exact"]
     is_narrow = 0 < sum(program.bits(key.field) for key in table.keys) <= _MOST_KEY_BITS
     return others in ([], ["lpm"]) and is_narrow

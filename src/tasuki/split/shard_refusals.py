@@ -5,16 +5,26 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.fabric import Reason, Refusal, SwitchModel, needs_of
-from tasuki.shards import MOST_SHARDS, Sharding
+from tasuki.shards import MOST_SHARDS, Sharding, has_keys_to_steer_by
 from tasuki.split.result import Limits
 
 _MOST_SUBJECTS = 12
 
 
 def refuse_by_size(program: p4.Program, sharding: Sharding, limits: Limits) -> Refusal | None:
-    """Refuse what no shards could fit, before any time is spent on them."""
-    holding = replace(limits, max_segments=None) if sharding.steered else limits
-    reasons = tuple(_beyond_the_switches(program, holding)) or tuple(_too_many_shards(program, sharding))
+    """Refuse what this sharding cannot fit, before any time is spent on it.
+
+    A packet visits only one shard of a steered table. So the memory along one route proves nothing of a
+    program with a table that could be steered, whether or not this sharding steers it.
+    """
+    reasons = tuple(_beyond_the_switches(program, replace(limits, max_segments=None)))
+    if not sharding.steered and (of_a_route := tuple(_beyond_the_switches(program, limits))):
+        tables = program.tables()
+        if not any(has_keys_to_steer_by(tables[name], program) for name in sharding.tables):
+            reasons = of_a_route
+        elif not reasons:
+            reasons = tuple(replace(reason, proven=False) for reason in of_a_route)
+    reasons = reasons or tuple(_too_many_shards(program, sharding))
     return Refusal(reasons) if reasons else None
 
 

@@ -106,6 +106,7 @@ def split(
     judge = _Judge(limits, previous, try_segment, on_tried, mapper)
     if on_draft and not sharding:
         judge.on_draft = lambda written: on_draft(completed(written))
+    why_not_steered: tuple[Reason, ...] = ()
     while True:
         sharded, steered = sharded_program(program, sharding), sharding.steered
         found = _split(
@@ -128,13 +129,15 @@ def split(
             found = judge.packed_and_loaded(forked(found, sharding), replays_the_parser=True)
             if isinstance(found, Split):
                 break
+        if isinstance(found, Refusal):
+            why_not_steered = of_the_source(found, sharding).reasons
         sharding = sharding.in_a_row(unfit or steered)
+    if isinstance(found, Refusal) and sharding:
+        in_a_row = refuse_by_size(program, sharding, limits) or of_the_source(found, sharding)
+        codes = {reason.code for reason in why_not_steered}
+        return Refusal((*why_not_steered, *(each for each in in_a_row.reasons if each.code not in codes)))
     if isinstance(found, Refusal):
-        return (
-            (refuse_by_size(program, sharding, limits) or of_the_source(found, sharding))
-            if sharding
-            else found
-        )
+        return found
     return replace(completed(found), sharding=sharding)
 
 

@@ -11,9 +11,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any
+from xml.etree import ElementTree
 
 import msgspec
-import rustworkx
 
 from tasuki.errors import InputError
 from tasuki.fabric import (
@@ -162,25 +162,50 @@ def _from_topohub(key: str) -> SourceTopology:
 def _from_graphml(path: Path) -> SourceTopology:
     """Reads the Topology Zoo's `label` and `LinkSpeedRaw`, and our own `role`, `domain` and `mbps`."""
     try:
-        graphs = rustworkx.read_graphml(str(path))
-    except Exception as error:  # The library raises nothing narrower.
+        root = ElementTree.parse(path).getroot()
+    except (ElementTree.ParseError, OSError, ValueError, LookupError) as error:
         raise InputError(f"{path} is not GraphML that can be read: {error}.") from error
-    if len(graphs) != 1:
+    if len(graphs := root.findall("{*}graph")) != 1:
         raise InputError(f"{path} has {len(graphs)} graphs, and a topology is one.")
-    graph = graphs[0]
-    nodes = {str(index): graph[index] for index in graph.node_indices()}
+    keys, edges = root.findall("{*}key"), graphs[0].findall(".//{*}edge")
+    ends = [(edge.get("source", ""), edge.get("target", "")) for edge in edges]
+    linked = {end for pair in ends for end in pair}
+    nodes: dict[str, dict[str, str]] = {}
+    for node in graphs[0].iterfind(".//{*}node"):
+        if not (name := node.get("id")) or name in nodes:
+            raise InputError(f"{path}: each node needs an id of its own, and one has {name!r}.")
+        if name in linked or node.find("{*}graph") is None:  # A drawing's group of nodes is no switch.
+            nodes[name] = _graphml_data(node, "node", keys)
+    if unknown := linked - nodes.keys():
+        raise InputError(f"{path}: an edge ends at {min(unknown)!r}, which is no node.")
+    number = {name: str(index) for index, name in enumerate(nodes)}
     return SourceTopology(
         path.stem,
-        {key: str(node.get("label") or node["id"]) for key, node in nodes.items()},
-        tuple((str(a), str(b), _speed_mbps(edge)) for a, b, edge in graph.weighted_edge_list()),
-        frozenset(key for key, node in nodes.items() if str(node.get("role")).lower() == "host"),
-        {key: str(node["domain"]) for key, node in nodes.items() if node.get("domain")},
+        {number[name]: data.get("label") or name for name, data in nodes.items()},
+        tuple(
+            (number[a], number[b], _speed_mbps(_graphml_data(edge, "edge", keys)))
+            for (a, b), edge in zip(ends, edges, strict=True)
+        ),
+        frozenset(number[name] for name, data in nodes.items() if data.get("role", "").lower() == "host"),
+        {number[name]: data["domain"] for name, data in nodes.items() if data.get("domain")},
     )
 
 
-def _speed_mbps(edge: Mapping[str, Any]) -> float | None:
+def _graphml_data(element: ElementTree.Element, kind: str, keys: list[ElementTree.Element]) -> dict[str, str]:
+    """Return a node's or an edge's attributes as text. A key with no name goes by its id."""
+    given = {data.get("key"): data.text or "" for data in element.iterfind("{*}data")}
+    return {
+        key.get("attr.name") or key.get("id", ""): given.get(
+            key.get("id"), key.findtext("{*}default", "")
+        ).strip()
+        for key in keys
+        if key.get("for", "all") in (kind, "all")
+    }
+
+
+def _speed_mbps(edge: Mapping[str, str]) -> float | None:
     try:
-        return float(edge.get("mbps") or float(edge.get("LinkSpeedRaw") or 0) / 1e6) or None
+        return float(edge.get("mbps") or 0) or float(edge.get("LinkSpeedRaw") or 0) / 1e6 or None
     except ValueError as error:
         raise InputError(f"A link's speed is not a number: {error}.") from error
 

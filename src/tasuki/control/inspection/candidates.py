@@ -16,7 +16,13 @@ from tasuki.control.compiling.presets import inherit_presets
 from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
-from tasuki.control.inspection.traces import MOST_COPIES, PagedCells, TraceInputs, narrated
+from tasuki.control.inspection.traces import (
+    MOST_COPIES,
+    PagedCells,
+    TraceInputs,
+    narrated,
+    with_varying_fields,
+)
 from tasuki.entries import ContentsView
 from tasuki.errors import ConflictError, InputError, UnsupportedError
 from tasuki.fabric import Refusal
@@ -141,7 +147,9 @@ def _trace(
         ending = ending.model_copy(update={"out_port": delivered[0].port, "frame": delivered[0].frame.hex()})
     else:
         ending = ending.model_copy(update={"drop": _drop_reason(copies)})
-    return narrated(ending, narrator, copies, [], source.parsed_headers(port, frame))
+    trace = narrated(ending, narrator, copies, [], source.parsed_headers(port, frame))
+    fresh = p4.Interpreter(narrator.program, version.entries, state=p4.ArrayState())
+    return with_varying_fields(trace, fresh, port, frame, version.max_passes)
 
 
 def _drop_reason(copies: Sequence[trial.Passes]) -> str:

@@ -267,7 +267,22 @@ def follow(snapshot: TraceInputs, port: int, frame: bytes) -> api.Trace:
     source = p4.Interpreter(narrator.program, entries, state=snapshot.new_state())
     made = copies_of(source, port, frame, most_passes(snapshot.generation), snapshot.now_us)
     copies = list(islice(made, MOST_COPIES))
-    return narrated(route, narrator, copies, switches, source.parsed_headers(port, frame))
+    trace = narrated(route, narrator, copies, switches, source.parsed_headers(port, frame))
+    fresh = p4.Interpreter(narrator.program, entries, state=p4.ArrayState())
+    return with_varying_fields(trace, fresh, port, frame, most_passes(snapshot.generation))
+
+
+def with_varying_fields(
+    trace: api.Trace, fresh: p4.Interpreter, port: int, frame: bytes, passes: int
+) -> api.Trace:
+    """Run the packet again as a test would, to find the fields that a test cannot expect."""
+    if not trace.changed_fields:
+        return trace
+    endings = (each[-1] for each in islice(copies_of(fresh, port, frame, passes, trace=False), MOST_COPIES))
+    ending = next((each for each in endings if each.port == trace.out_port), None)
+    tested = changed_fields(fresh.program, {}, ending) if ending else {}
+    varying = tuple(name for name, value in trace.changed_fields.items() if tested.get(name) != value)
+    return trace.model_copy(update={"varying_fields": varying})
 
 
 def narrated(

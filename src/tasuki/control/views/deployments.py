@@ -39,14 +39,6 @@ from tasuki.rollout.view.situation import Counted
 COUNTS_LAST_S = 0.25
 
 
-_FRAMES_LIMITED = Reason(
-    "frames_limited",
-    "Its MTU is lower than the fabric allows, since its segments keep only 2 KB of what its parser skips or"
-    " overwrites. The plain split has no such limit, and takes over if it fits.",
-    remedy="Extract into a header stack, or skip by a narrower field.",
-)
-
-
 class _Ages(TypedDict):
     counts_age_s: float | None
     stale_counts_s: float | None
@@ -142,13 +134,11 @@ def deployment(
     tenant_mtu_bytes = min(release.chain.tenant_mtu_bytes(mtu_bytes) for release in _may_serve(state, shown))
     warnings = [
         *target.build.lost_cells,
-        *target.chain.warnings,
+        *target.chain.warnings_at(mtu_bytes),
         *warnings_of_routes(situation, shown),
         *shown.stuck,
     ]
     warnings += _outdated(state, shown)
-    if target.chain.limits_frames(mtu_bytes):
-        warnings.append(_FRAMES_LIMITED)
     warnings += warnings_of_one_machine(situation, shown)
     awaited = waiting_for(situation, shown, naming_others=tenant is None)
     health = health_of(situation, shown)

@@ -41,7 +41,12 @@ def plan(
             "waves": rollout.waves,
             "expected_s": round(admission_s + sum(each.expected_s for each in (*moves, rollout)), 2),
             "warnings": reasons(
-                (*outcome.build.lost_cells, *chain.warnings, *placement.warnings, *rollout.warnings)
+                (
+                    *outcome.build.lost_cells,
+                    *chain.warnings_at(fabric.mtu_bytes),
+                    *placement.warnings,
+                    *rollout.warnings,
+                )
             ),
         }
     )

@@ -39,6 +39,8 @@ _OTHER_KINDS = (
 )
 KINDS = frozenset({*_ERRORS, *_WARNINGS, *ROUTINE_EVENTS, *_OTHER_KINDS})
 
+_MOST_NAMED = 8
+
 _Repeats = list[tuple[int, TimelineEvent]]
 """Events with their serials, the latest first."""
 
@@ -117,14 +119,19 @@ def _folded(latest_first: Iterable[tuple[int, TimelineEvent]]) -> list[_Repeats]
 def _shown(state: State, repeats: _Repeats) -> api.Event:
     (serial, latest), (_, first) = repeats[0], repeats[-1]
     subject = _subject(latest)
+    switches = tuple(dict.fromkeys(name for _, each in reversed(repeats) for name in each.switches))
+    message = latest.message
+    if others := [name for name in switches if name not in latest.switches]:
+        more = f" and {len(others) - _MOST_NAMED} more" if len(others) > _MOST_NAMED else ""
+        message += f" Likewise {', '.join(others[:_MOST_NAMED])}{more}."
     return api.Event(
         serial=serial,
         at_s=latest.at_s,
         kind=latest.kind,
-        message=latest.message,
+        message=message,
         deployment=subject,
         version=latest.version,
-        switches=tuple(dict.fromkeys(name for _, each in reversed(repeats) for name in each.switches)),
+        switches=switches,
         author=latest.author,
         is_of_deleted=bool(subject) and latest.deployment not in state.deployments,
         severity=_severity(latest),

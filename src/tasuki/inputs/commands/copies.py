@@ -26,7 +26,10 @@ class ReplicationCommands:
         """Each session has one port, or the number of a group."""
 
     def written(self) -> dict[str, Any]:
-        groups = [{"multicast_group_id": n, "replicas": _replicas(each)} for n, each in self._groups.items()]
+        """Group 0 means no multicast to a program, so only a session can use it."""
+        groups = [
+            {"multicast_group_id": n, "replicas": _replicas(each)} for n, each in self._groups.items() if n
+        ]
         sessions = []
         for number, target in self._sessions.items():
             nodes = [target] if isinstance(target, _Node) else self._groups.get(target, [])

@@ -43,11 +43,10 @@ class Handles(Generic[Thing]):
         return thing
 
     def __iter__(self) -> Iterator[Thing]:
-        """In the order in which they were made."""
-        return iter(self._things.values())
-
-    def by_handle(self) -> list[Thing]:
-        return [self._things[handle] for handle in sorted(self._things)]
+        """By slot. Of two rows with one priority, simple_switch takes the one in the lower slot."""
+        return (
+            self._things[each] for each in sorted(self._things, key=lambda each: each % (1 << _SLOT_BITS))
+        )
 
 
 def decimal(word: str, *, bits: int = 32) -> int:

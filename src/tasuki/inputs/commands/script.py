@@ -61,7 +61,8 @@ class _SimpleSwitch:
             if _COMMAND.fullmatch(name)
         }
 
-    def carry_out(self, name: str, words: list[str]) -> None:
+    def carry_out(self, line: int, name: str, words: list[str]) -> None:
+        self._tables.line = line
         if name in _UNSUPPORTED:
             raise InputError(f"this simple_switch_CLI command is not supported. {_UNSUPPORTED[name]}")
         if name in _OLDER_NAMES and words:
@@ -101,7 +102,7 @@ def entries_from_commands(text: bytes, program: bytes, what: str) -> Mapping[str
                 switch = _SimpleSwitch(loaded, program)
                 switch.externs.reset_registers()
             elif not _CHANGES_NOTHING.fullmatch(name):
-                switch.carry_out(name, words)
+                switch.carry_out(number, name, words)
     with ErrorContext(what):
         return switch.entries()
 

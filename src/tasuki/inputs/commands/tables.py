@@ -36,14 +36,24 @@ class _ProgramPipelines(msgspec.Struct):
 
 @dataclass(eq=False, slots=True)
 class CommandRow:
-    """`keys` are those of an entries file, but for the action. `calls` may be a group, which others share."""
+    """`keys` are those of an entries file, but for the action. `calls` may be a group, which others share.
+
+    A row with a group has the `line` that made it, since the group can be judged only at the end of the file.
+    """
 
     keys: dict[str, Any]
     calls: list[Call]
+    line: int = 0
 
     def written(self) -> dict[str, Any]:
+        table = self.keys["table"]
         if not self.calls:
-            raise InputError(f"a row of table {shown(self.keys['table'])} is left with an empty group")
+            raise InputError(f"line {self.line}: a row of table {shown(table)} is left with an empty group")
+        if len(self.calls) > 1 and self.keys.get("default_action"):
+            raise InputError(
+                f"line {self.line}: the default of table {shown(table)} is a group of {len(self.calls)}"
+                " members, and a default must be one action. Give the group to rows instead"
+            )
         return self.keys | (self.calls[0] if len(self.calls) == 1 else {"actions": self.calls})
 
 
@@ -65,14 +75,14 @@ class _TableContents:
         self._reader = p4.RowReader(signature)
         self._by_key: dict[object, CommandRow] = {}
 
-    def add(self, match_words: Sequence[str], priority: int, calls: list[Call]) -> None:
+    def add(self, match_words: Sequence[str], priority: int, calls: list[Call], line: int = 0) -> None:
         """simple_switch rejects a second row with the same key. If it is the same row, nothing is lost."""
         keys = self.signature.keys
         if len(match_words) != len(keys):
             names = ", ".join(key.name for key in keys) or "none"
             raise InputError(f"{len(match_words)} keys are given, and the table's are: {names}")
         match = {key.name: _match(word, key) for key, word in zip(keys, match_words, strict=True)}
-        row = CommandRow({"table": self.signature.name, "match": match, **self.keys_of_new_rows}, calls)
+        row = CommandRow({"table": self.signature.name, "match": match, **self.keys_of_new_rows}, calls, line)
         if self.signature.has_priorities:
             row.keys["priority"] = priority
         earlier = self._by_key.setdefault(self._key_of(row), row)
@@ -103,8 +113,8 @@ class _TableContents:
             at -= 1
         return words[:at], words[at + 1 :], priority
 
-    def set_default(self, calls: list[Call]) -> None:
-        self.default = CommandRow({"table": self.signature.name, "default_action": True}, calls)
+    def set_default(self, calls: list[Call], line: int = 0) -> None:
+        self.default = CommandRow({"table": self.signature.name, "default_action": True}, calls, line)
 
 
 class TableCommands:
@@ -119,6 +129,8 @@ class TableCommands:
             for name, table in program.tables().items()
             if name in declared
         }
+        self.line = 0
+        """The number of the line that is being carried out."""
         self._profiles: dict[str, _ProfileContents] = {}
         self._profiles_by_table: dict[str, _ProfileContents] = {}
         for json_name, each in profiles_by_json_name(document).items():
@@ -190,7 +202,7 @@ class TableCommands:
     def table_indirect_add_with_group(self, table: str, *keys_arrow_and_group: str) -> None:
         found = self._table(table)
         match, handle, priority = found.take_apart(keys_arrow_and_group)
-        found.add(match, priority, self._profile_of(found).groups[" ".join(handle)])
+        found.add(match, priority, self._profile_of(found).groups[" ".join(handle)], self.line)
 
     def table_indirect_set_default(self, table: str, member: str) -> None:
         found = self._table(table)
@@ -198,7 +210,7 @@ class TableCommands:
 
     def table_indirect_set_default_with_group(self, table: str, group: str) -> None:
         found = self._table(table)
-        found.set_default(self._profile_of(found).groups[group])
+        found.set_default(self._profile_of(found).groups[group], self.line)
 
     table_indirect_delete = table_delete
     table_indirect_reset_default = table_reset_default
@@ -232,7 +244,7 @@ class TableCommands:
         found = self._profile(profile)
         calls = found.groups[group]
         wanted = {id(call) for call in (*calls, found.members[member])}
-        calls[:] = [call for call in found.members.by_handle() if id(call) in wanted]
+        calls[:] = [call for call in found.members if id(call) in wanted]
 
     def act_prof_remove_member_from_group(self, profile: str, member: str, group: str) -> None:
         found = self._profile(profile)

@@ -13,10 +13,10 @@ from tasuki.p4.bmv2.externs import ProgramExterns
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import read_parser
 from tasuki.p4.bmv2.pipelines import PipelineReader
-from tasuki.p4.bmv2.primitives import writable
+from tasuki.p4.bmv2.primitives import ASSERTION_FAILED, Body, read_primitive, writable
 from tasuki.p4.bmv2.unnamed import name_direct_counters
 from tasuki.p4.digests import LearnList, ask_for_digest, rewrite_digests
-from tasuki.p4.expressions import VALID, Const, op, valid
+from tasuki.p4.expressions import VALID, Const, Field, fields_in, op, valid
 from tasuki.p4.faults import Document, ErrorContext, by_name, decode, encoded, find
 from tasuki.p4.limits import MAX_DIGESTS, MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
 from tasuki.p4.metering.rewriting import rewrite_meters
@@ -40,13 +40,13 @@ from tasuki.p4.program import (
 from tasuki.p4.replication.envelopes import envelope_bytes
 from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_replication
 from tasuki.p4.settings import Settings, read_settings
-from tasuki.p4.statements import Calculation, Learn, Literal
+from tasuki.p4.statements import Assign, Calculation, Learn, Literal
 from tasuki.values.memo import recall
 
 MEMORY_FOR_A_BYTE_OF_CODE = 4
 """About what a program takes once it is loaded, for each byte of its JSON."""
 
-_Read = tuple[Program, FieldLists, list[LearnList]]
+_Read = tuple[Program, FieldLists, list[LearnList], Body]
 
 
 def load_program(
@@ -63,11 +63,11 @@ def load_program(
         text = encoded(document)
         read = partial(_read_source, text, settings)
         found = recall("source", text, settings, read, size_bytes=MEMORY_FOR_A_BYTE_OF_CODE * len(text))
-        (program, field_lists, learn_lists), externs, counters = found
+        (program, field_lists, learn_lists, deparser_checks), externs, counters = found
         units = {name: externs.meters[name].type for name in externs.rated_meters(settings)}
         if is_new or units or settings.digests or makes_copies(program, field_lists):
             _refuse_reserved_names(program, counters if is_new else ())
-        program = rewrite_meters(rewrite_assertions(program), units)
+        program = rewrite_meters(rewrite_assertions(program, deparser_checks), units)
         if settings.digests:
             program = rewrite_digests(program, learn_lists, sorted(settings.digests))
         program = rewrite_replication(program, field_lists, without)
@@ -81,7 +81,7 @@ def load_segment(document: Document) -> Program:
     """
     with ErrorContext("program"):
         raw = decode(document, schema.ProgramJson)
-        program, field_lists, _ = _read(raw, Settings(), ProgramExterns())
+        program, field_lists, *_ = _read(raw, Settings(), ProgramExterns())
     if field_lists:
         raise UnsupportedError("a segment cannot clone, resubmit or recirculate by itself")
     firsts = {
@@ -112,13 +112,14 @@ def _read(raw: schema.ProgramJson, settings: Settings, externs: ProgramExterns) 
             scope.calculations[calculation.name] = scope.calculation(calculation, calculation.name)
     learn_lists = _learn_lists(raw, scope, settings)
     parser = find(by_name(raw.parsers, "parser"), "parser", "parser")
+    deparser = find(by_name(raw.deparsers, "deparser"), "deparser", "deparser")
     pipelines, reader = by_name(raw.pipelines, "pipeline"), PipelineReader(raw, scope)
     program = Program(
         headers=headers,
         parser=read_parser(parser, scope, settings.value_sets),
         ingress=reader.read(find(pipelines, "ingress", "pipeline")),
         egress=reader.read(find(pipelines, "egress", "pipeline")),
-        deparser=_deparser(find(by_name(raw.deparsers, "deparser"), "deparser", "deparser"), headers),
+        deparser=_deparser(deparser, headers),
         stacks=scope.stacks,
         arrays=scope.arrays,
         checksums=tuple(_checksum(checksum, scope) for checksum in raw.checksums),
@@ -127,8 +128,9 @@ def _read(raw: schema.ProgramJson, settings: Settings, externs: ProgramExterns) 
     )
     by_name(program.nodes(), "table or conditional")
     _check_standard_metadata(program, scope)
+    deparser_checks = _deparser_checks(deparser, scope, program)
     scope.spend(0)
-    return program, list(scope.field_lists), learn_lists
+    return program, list(scope.field_lists), learn_lists, deparser_checks
 
 
 def _learn_lists(raw: schema.ProgramJson, scope: Scope, settings: Settings) -> list[LearnList]:
@@ -255,8 +257,6 @@ def _errors(raw: schema.ProgramJson) -> dict[str, int]:
 
 def _deparser(raw: schema.Deparser, headers: Mapping[str, Header]) -> tuple[str, ...]:
     with ErrorContext("deparser"):
-        if raw.primitives:
-            raise UnsupportedError(f"{raw.primitives[0].op!r:.120} is not supported here")
         size = 0
         for name in raw.order:
             header = find(headers, name, "header")
@@ -265,6 +265,28 @@ def _deparser(raw: schema.Deparser, headers: Mapping[str, Header]) -> tuple[str,
             if (size := size + _most_bits(header) + len(header.fields)) > MAX_HEADER_BITS:
                 raise InputError(f"it emits more than {MAX_HEADER_BITS} bits")
     return tuple(raw.order)
+
+
+def _deparser_checks(raw: schema.Deparser, scope: Scope, program: Program) -> Body:
+    """Return a deparser's assertions, with the variables that they need. They run at the end of egress."""
+    checksums = {each.target for each in program.checksums if each.update}
+    assignments: list[Assign] = []
+    with ErrorContext("deparser"):
+        for primitive in raw.primitives:
+            for statement in read_primitive(primitive, scope):
+                if not isinstance(statement, Assign) or not _is_local(statement.target, program):
+                    raise UnsupportedError(f"{primitive.op!r:.120} is not supported here")
+                assignments.append(statement)
+    if all(each.target != ASSERTION_FAILED for each in assignments):
+        return ()
+    if any(fields_in(each.value) & checksums for each in assignments):
+        raise UnsupportedError("deparser: an assertion about a checksum that it updates is not supported")
+    return tuple(assignments)
+
+
+def _is_local(field: Field, program: Program) -> bool:
+    """p4c keeps local variables in the metadata `scalars`."""
+    return field == ASSERTION_FAILED or (field.header == "scalars" and program.headers[field.header].metadata)
 
 
 def _checksum(raw: schema.ChecksumJson, scope: Scope) -> Checksum:

@@ -3,10 +3,11 @@
 A `Program` has no trace of these things, so this reads p4c's JSON itself.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from tasuki.p4.bmv2.pipelines import source_line
 from tasuki.p4.bmv2.schema import SourceInfo
@@ -40,7 +41,24 @@ class _Part(Struct):
 
 
 class _ActionOutline(Struct):
+    """An action or a deparser."""
+
     primitives: list[_Part] = []
+
+
+class _ParserStep(Struct):
+    """A step that calls a primitive has that call as its only parameter."""
+
+    op: str = ""
+    parameters: list[Raw] = []
+
+
+class _StateOutline(Struct):
+    parser_ops: list[_ParserStep] = []
+
+
+class _ParserOutline(Struct):
+    parse_states: list[_StateOutline] = []
 
 
 class _PipelineOutline(Struct):
@@ -48,7 +66,9 @@ class _PipelineOutline(Struct):
 
 
 class _ProgramOutline(Struct):
+    parsers: list[_ParserOutline] = []
     actions: list[_ActionOutline] = []
+    deparsers: list[_ActionOutline] = []
     pipelines: list[_PipelineOutline] = []
     calculations: list[_Part] = []
 
@@ -68,8 +88,16 @@ def find_omissions(document: Document, entries: Document | None = None) -> tuple
     for each in hashes:
         if (each.selector or each).algo == "toeplitz":
             found.append(Omission("hash_key", each.name, source_line(each.source_info)))
-    for action in program.actions:
-        for each in action.primitives:
-            if each.op == "log_msg":
-                found.append(Omission("log_messages", each.op, source_line(each.source_info)))
+    for each in _primitives(program):
+        if each.op == "log_msg":
+            found.append(Omission("log_messages", each.op, source_line(each.source_info)))
     return tuple(dict.fromkeys(found))
+
+
+def _primitives(program: _ProgramOutline) -> Iterator[_Part]:
+    for state in (state for parser in program.parsers for state in parser.parse_states):
+        for step in state.parser_ops:
+            if step.op == "primitive":
+                yield from (decode(bytes(call), _Part) for call in step.parameters)
+    for block in (*program.actions, *program.deparsers):
+        yield from block.primitives

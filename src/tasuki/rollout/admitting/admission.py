@@ -118,7 +118,9 @@ class Admission:
         if isinstance(outcome, Refusal):
             require_inheritance(self._now().state, name, edit.restores, edit.inheritance)
             return _unless_passing(self._now(), name, outcome, failure)
-        return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
+        return edit.receipt(
+            outcome.target(outcome.deployments[edit.deployment]), outcome.serial, self._now().fabric.mtu_bytes
+        )
 
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but wait for no edit, and store nothing."""

@@ -74,7 +74,7 @@ class Edit:
         """The digest by which a repeat is known."""
         return self.sent or self.document
 
-    def receipt(self, release: Release, serial: int) -> Receipt:
+    def receipt(self, release: Release, serial: int, mtu_bytes: int) -> Receipt:
         counts = self.entries.discarded_rows, self.entries.restored_rows
         return Receipt(
             self.request,
@@ -83,7 +83,8 @@ class Edit:
             serial,
             self.restores,
             *counts,
-            release.warnings_on_acknowledgement + (self.comeback.warnings if self.comeback else ()),
+            release.warnings_on_acknowledgement(mtu_bytes)
+            + (self.comeback.warnings if self.comeback else ()),
             self.copy,
         )
 
@@ -204,7 +205,9 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         state.versions[undone] = replace(state.versions[undone], is_rejected=True)
     forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
-        receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
+        receipt = edit.receipt(
+            state.target(state.deployments[edit.deployment]), state.next_serial(), situation.fabric.mtu_bytes
+        )
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
             forget_receipts(state, situation.now_s)

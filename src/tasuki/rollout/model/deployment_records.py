@@ -260,10 +260,10 @@ class Release:
             return True
         return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
 
-    @property
-    def warnings_on_acknowledgement(self) -> tuple[Reason, ...]:
-        """What its tenant must hear at once: the cells that it loses, and the failures that would stop it."""
-        return (*self.build.lost_cells, *(w for w in self.placement.warnings if w.code == SINGLE_FAILURE))
+    def warnings_on_acknowledgement(self, mtu_bytes: int) -> tuple[Reason, ...]:
+        """What its tenant must hear at once: what is lost or left out, and which failures would stop it."""
+        failures = (each for each in self.placement.warnings if each.code == SINGLE_FAILURE)
+        return *self.build.lost_cells, *self.chain.warnings_at(mtu_bytes), *failures
 
     @property
     def reserved_for_passes(self) -> Load | None:

@@ -25,6 +25,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MachineRecord, NamedToken, NodeMove, OperatorToken, Topology
 from tasuki.rollout.model.refusal_records import SpentKeys, TurnedDown
 from tasuki.rollout.model.retention import name_prefix, owner_of_author, to_forget
+from tasuki.rollout.model.sign_outs import SignOuts
 
 KEPT_EVENTS = 4096
 WRITE_EVENT = "written"
@@ -274,6 +275,7 @@ class State:
     operator_tokens: dict[str, OperatorToken] = field(default_factory=dict)
     tenant_tokens: dict[str, TenantToken] = field(default_factory=dict)
     named_tokens: IndexedTable[str, NamedToken] = field(default_factory=IndexedTable)
+    sign_outs: dict[str, SignOuts] = field(default_factory=dict)
     deleted_versions: dict[str, int] = field(default_factory=dict)
     trash: IndexedTable[str, Deleted] = field(default_factory=IndexedTable)
     vni_owners: IndexedTable[str, VniOwners] = field(default_factory=IndexedTable)

@@ -46,6 +46,7 @@ SOURCES = {
     "operator_tokens": RestoreSource.LATER,
     "tenant_tokens": RestoreSource.LATER,
     "named_tokens": RestoreSource.LATER,
+    "sign_outs": RestoreSource.LATER,
     "deleted_versions": RestoreSource.LATER,
     "hold_downs": RestoreSource.NEITHER,
     "stops": RestoreSource.NEITHER,
@@ -77,6 +78,8 @@ def with_hardware(
     for cluster, token in replaced.operator_tokens.items():
         if token.number >= saved.operator_tokens.get(cluster, token).number:
             state.operator_tokens[cluster] = token
+    for name, ended in replaced.sign_outs.items():
+        state.sign_outs[name] = ended.joined(saved.sign_outs.get(name, ended))
     state.machines = _machines(saved, replaced, fabric)
     state.maintenance = _maintenance(saved, replaced, running, fabric)
     state.nodes = Nodes()

@@ -3,12 +3,13 @@
 // A view is a class with `load(context)`, which may only ask, and `show(loaded, context)`, which may only
 // draw. So an answer that comes after the reader has moved on is simply never shown.
 
-import { addressOf, chosen } from "./lib/address.js";
+import { addressOf, chosen, goToKeptAddress, keepForSignIn } from "./lib/address.js";
 import {
   ApiError,
   Status,
   addressAt,
   carryTokenTo,
+  endSession,
   get,
   signInFromAddress,
   takesTokens,
@@ -120,6 +121,7 @@ class Session {
     const known = cluster ?? { stopped: deployments.some(({ stopped }) => stopped) };
     patch(
       element("notices"),
+      signInNotice && h("p.notice.warn", signInNotice),
       troubles(known).map((text) => h("p.notice.bad", text)),
     );
   }
@@ -179,10 +181,13 @@ function followLeader() {
 }
 
 let session = null;
+/** Why the last change to who is signed in failed, while the earlier session goes on. */
+let signInNotice = "";
 
 function start() {
   session?.stop();
   session = token.get() ? new Session() : null;
+  signInNotice = "";
   for (const id of ["view", "tabs", "identity", "notices"]) element(id).replaceChildren();
   element("sign-in").hidden = Boolean(session);
   element("sign-out").hidden = !session;
@@ -201,11 +206,26 @@ function signOut(why) {
   start();
 }
 
+/** The tab stays signed in until the cluster has ended the session, so that the reader can try again. */
+async function askToSignOut() {
+  try {
+    await endSession();
+    signOut("");
+  } catch (error) {
+    signInNotice = `You are still signed in. ${error.message}`;
+    element("notices").prepend(h("p.notice.warn", signInNotice));
+  }
+}
+
 /** A link that was used before changes nothing for a tab that is signed in. */
 async function followAddress() {
+  signInNotice = "";
   const isNew = await signInFromAddress().catch((error) => {
     element("sign-in-error").textContent = error.message;
+    signInNotice = `${error.message} You are still signed in as before.`;
   });
+  if (isNew) goToKeptAddress();
+  else if (!token.get()) keepForSignIn();
   if (isNew || !session) start();
   else refresh();
 }
@@ -217,7 +237,7 @@ element("sign-in").addEventListener("submit", (event) => {
   event.target.reset();
   start();
 });
-element("sign-out").addEventListener("click", () => signOut(""));
+element("sign-out").addEventListener("click", askToSignOut);
 element("notices").addEventListener("click", (event) => {
   if (!event.target.matches("a")) return;
   event.preventDefault();

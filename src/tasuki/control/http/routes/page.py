@@ -1,11 +1,12 @@
 """The web page, and signing in to it. Its files hold no secrets, so they need no token."""
 
 import contextlib
+from functools import partial
 
 from fastapi import APIRouter, HTTPException, Request, Response
 
 from tasuki import api, web
-from tasuki.control.http import access
+from tasuki.control.http import access, page_sessions
 from tasuki.errors import UnavailableError
 from tasuki.values.digests import digest
 
@@ -17,7 +18,8 @@ guarded_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=access.Gu
 async def make_sign_in_code(context: access.Context) -> api.SignInCode:
     """A code that signs the web page in as the caller, once, within ten minutes: open `/#code=CODE`."""
     codes, keyring = context.server.sign_in_codes, context.directory.keyring
-    return api.SignInCode(code=codes.issue(context.caller.name, digest(context.token.encode()), keyring))
+    code = codes.issue(context.caller.name, digest(context.token.encode()), context.state, keyring)
+    return api.SignInCode(code=code)
 
 
 @router.post("/session")
@@ -27,6 +29,18 @@ async def redeem_sign_in_code(request: Request) -> str:
     if session := request.app.state.server.sign_in_codes.redeem(code):
         return str(session)
     raise HTTPException(401, "That link has been used, or is too old.", {"WWW-Authenticate": "Bearer"})
+
+
+@router.delete("/session", status_code=204)
+async def end_session(request: Request) -> None:
+    """Sign out. A session that has ended already is left as it is."""
+    session = access.bearer_token(request.headers.get("Authorization", ""))
+    leader, keyring = (
+        await access.confirmed_leader(request),
+        request.app.state.server.settings.directory.keyring,
+    )
+    if page_sessions.caller_with(session, leader.state, keyring):
+        await leader.change(partial(page_sessions.sign_out, session))
 
 
 @router.get("/")

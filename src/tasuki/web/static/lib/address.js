@@ -13,6 +13,20 @@ export function addressWith(changes) {
   return addressOf({ ...chosen(), ...changes });
 }
 
+const WANTED_KEY = "tasuki-wanted";
+const WANTED_FOR_MS = 600_000;
+
+/** A sign-in link names no view, and may be opened in another tab. So the view waits for it in shared storage. */
+export function keepForSignIn() {
+  if (location.hash.length > 1) localStorage.setItem(WANTED_KEY, JSON.stringify([Date.now(), location.hash]));
+}
+
+export function goToKeptAddress() {
+  const [keptMs, hash] = JSON.parse(localStorage.getItem(WANTED_KEY)) ?? [];
+  localStorage.removeItem(WANTED_KEY);
+  if (Date.now() - keptMs < WANTED_FOR_MS && location.hash.length <= 1) history.replaceState(null, "", hash);
+}
+
 export function choose(changes) {
   location.hash = addressWith(changes);
 }

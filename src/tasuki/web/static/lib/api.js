@@ -4,6 +4,7 @@ import { addressWith, chosen } from "./address.js";
 
 const TOKEN_KEY = "tasuki-token";
 const CARRIED = "tasuki-carried:";
+const SESSION_PREFIX = "page-";
 const TIMEOUT_MS = 20_000;
 
 export const Status = {
@@ -44,6 +45,13 @@ export async function signInFromAddress() {
   const given = code ? await answerOf(await send("session", { method: "POST" }, code)) : carried;
   if (given) token.set(given);
   return Boolean(given);
+}
+
+/** Has the cluster end the session. A token that was typed in is only forgotten. */
+export async function endSession() {
+  if (!token.get()?.startsWith(SESSION_PREFIX)) return;
+  const response = await send("session", { method: "DELETE" });
+  if (!response.ok) await answerOf(response);
 }
 
 export const addressAt = (host, changes = {}) => `${location.protocol}//${host}/${addressWith(changes)}`;

@@ -186,7 +186,7 @@ function pairLines(pair, walks, current) {
 
 export function overviewPanel({ status, maintenance, events }, { cluster, deployments }) {
   const [total, serving] = [sum(Object.values(cluster.switches)), cluster.switches.in_service];
-  const unsettled = deployments.filter((each) => stateOf(each) !== "live" || each.stranded.length);
+  const unsettled = deployments.filter((each) => stateOf(each) !== "live");
   const ailing = deployments.filter(isAiling);
   const widest = Math.max(0, ...deployments.map(({ metadata_bytes }) => metadata_bytes));
   const down = Object.keys(status.states).filter((name) => status.states[name] === "down");

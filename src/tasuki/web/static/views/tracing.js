@@ -18,7 +18,7 @@ export class TraceForm {
   #form = h(
     "form.toolbar",
     field("Port", { name: "port", type: "number", min: 0, max: 510, value: 1 }),
-    field("From", { name: "source", value: "10.0.0.1:49152" }),
+    field("From", { name: "source", placeholder: "any" }),
     field("To", { name: "destination", value: "10.0.0.2:80" }),
     field("TCP", { name: "tcp", type: "checkbox" }),
     h("button.primary", "Trace"),
@@ -76,10 +76,10 @@ export class TraceForm {
 
   #packetIn(trace) {
     const fields = new URLSearchParams(trace);
-    const given = (name) => fields.get(name) ?? this.#form.elements[name].defaultValue;
+    const given = (name) => (fields.get(name) ?? this.#form.elements[name].defaultValue).trim();
     return {
       port: Number(given("port")),
-      source: given("source"),
+      source: given("source") || null,
       destination: given("destination"),
       tcp: fields.has("tcp"),
     };
