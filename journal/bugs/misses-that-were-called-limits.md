@@ -6,8 +6,8 @@ Those with no test were only read or measured earlier, and none was written for 
 | miss | promise | cause, and what a fix needs | test that is expected to fail |
 |---|---|---|---|
 | Queues are lost after 4 s. | P72, P147 | The leader then counts them as lost, and no count may fall. A queue on a dead machine has no second copy. | `p4runtime/test_listeners.py` |
-| An arbiter's writes have no capacity. | P31, P39 | Only the route from owner to standby is booked. | `rollout/test_open_promises.py` |
-| A machine that was wrongly given up serves an old version. | P16, P60 | It cannot hear. Only leases could stop it, and they would stop traffic whenever the control plane is away, against P100. | `rollout/test_open_promises.py` |
+| An arbiter's writes have no capacity. | P31, P39 | Only the route from owner to standby is booked. | `place/test_spare_load.py` |
+| A machine that was wrongly given up serves an old version. | P16, P60 | It cannot hear. Only leases could stop it, and they would stop traffic whenever the control plane is away, against P100. | none |
 | Backups are taken after 7.2 s. | P39, P40 | A stalled session looks like a full network. A shorter wait fenced neighbours that ran. | `emulator/node/test_greeting.py` |
 | The accounts need a third term. | P45 | Both nodes that knew where a packet came from have died. Packets would have to say so. | `rollout/test_unheard_copiers.py` |
 | A domain's backups have no capacity. | P40 | Only each switch's failure is played through, and only for pairs in `demand`. | none |
