@@ -108,6 +108,7 @@ from tasuki.api.programs import (
 from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
 from tasuki.api.tokens import NewToken, Token, TokenRequest, TokenRole
 from tasuki.api.trials import (
+    FAILURE_DROPS,
     LONGEST_SAMPLING_S,
     MOST_REPLAYED_PACKETS,
     OWN_DROPS,
@@ -125,6 +126,7 @@ from tasuki.api.trials import (
 )
 
 __all__ = [
+    "FAILURE_DROPS",
     "LONGEST_SAMPLING_S",
     "MOST_REPLAYED_PACKETS",
     "NAME_PATTERN",

@@ -118,7 +118,9 @@ class Admission:
         if isinstance(outcome, Refusal):
             require_inheritance(self._now().state, name, edit.restores, edit.inheritance)
             return _unless_passing(self._now(), name, outcome, failure)
-        return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
+        return edit.receipt(
+            outcome.target(outcome.deployments[edit.deployment]), outcome.serial, self._now().fabric.mtu_bytes
+        )
 
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but wait for no edit, and store nothing."""
@@ -204,7 +206,8 @@ class Admission:
             return None
         if not (failed := rest.unhealed(self._now())) and self._now().observed.mishaps == mishaps:
             return None
-        draft = rest.healed(self._now())
+        # In the healed draft a waiting version has gone live, so it has another inheritance.
+        draft, submission = rest.healed(self._now()), replace(submission, inheritance=None)
         if isinstance((yield from Admission(lambda: draft, self._splitters)._propose(submission)), Refusal):
             return None
         down = failed & self._now().observed.down.keys()
