@@ -182,6 +182,8 @@ def test_a_primary_that_is_outbid_under_traffic_leaves_the_rest_to_its_successor
 def test_a_digest_outlasts_the_reprogramming_of_its_switch_and_is_sent_once(own_cluster):
     switch = own_cluster(entries=STRANGERS, **with_hosts_of(19))
     client = switch.rig.client
+    # A first version may get a switch that no edit is placed on again.
+    switch.deploy(entries=STRANGERS, **with_hosts_of(18))
     findings(switch, externs.frame(5))
     counts = {name: client.switch(name).reprogram_count for name in status_of(switch).hosts}
     for size in range(20, 40):
