@@ -6,6 +6,9 @@
 
 **Fix.** 1. The old routes go with the move. 2. The dry run makes that move too, and those that it had obstructed, and claims again. 3. The rehearsal keeps those routes, and takes none of their switches. 4. It settles for `min_copies`, and its spare follows.
 
+A fifth came later, with seed 512. The dry run made room for one deployment before the next had taken free room, and the leader does it the other way round. The dry run now follows that order.
+Repeating the leader's search once the fabric was at rest was tried first, and changed nothing: the room was gone.
+
 **Test.** The simulator's `--room`, seeds 146, 132 and 436, 125 and 217, in `tests/simulator/test_room.py`.
 
 **Cost.** None that was measured.

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import product
 from statistics import median_low
 from typing import NamedTuple
 
@@ -254,19 +255,20 @@ def suppose_vacated(
 def _suppose_moves(
     draft: Situation, moves: dict[str, ReleaseMove], moved: set[str], stuck: Reasons
 ) -> Procedure[None]:
+    """The moves that fit free room go first. They begin at once, while the others are still searching."""
     made = set[str]()
-    for key, move in moves.items():
+    for insists, (key, move) in product((False, True), moves.items()):
         deployment = draft.state.deployments[key]
         if deployment.name in made:
-            continue  # The deployment has already moved to make room for another.
-        outcome = yield from _suppose_move(draft, deployment, move)
-        if isinstance(outcome, Refusal):
-            stuck[deployment.name] = outcome.reasons
-            draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
-        else:
+            continue  # The deployment has moved already, if only to make room for another.
+        outcome = yield from _suppose_move(draft, deployment, move, insists=insists)
+        if not isinstance(outcome, Refusal):
             made.update(outcome)
             stuck.pop(deployment.name, None)
             _suppose_routes_closed(draft, deployment.id)
+        elif insists:
+            stuck[deployment.name] = outcome.reasons
+            draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
     moved |= made
 
 
@@ -281,7 +283,7 @@ def _suppose_routes_closed(draft: Situation, name: str) -> None:
 
 
 def _suppose_move(
-    draft: Situation, deployment: Deployment, move: ReleaseMove
+    draft: Situation, deployment: Deployment, move: ReleaseMove, *, insists: bool
 ) -> Procedure[list[str] | Refusal]:
     """Try what `Upkeep` would, and edit the draft as if that had ended. Name the deployments that moved."""
     admission, old = Admission(lambda: draft, 1), move.old
@@ -296,6 +298,8 @@ def _suppose_move(
         )
 
     outcome = yield from fit(whole := Compiled(old.build, {}))
+    if isinstance(outcome, Refusal) and not insists:
+        return outcome
     if isinstance(outcome, Refusal) and move.without_spares:
         if plan := (yield from in_worker(draft, partial(displacing.find_plan, deployment.id, move))):
             return _suppose_room_made(draft, deployment, old, plan)
