@@ -102,6 +102,19 @@ def test_an_unchanged_file_is_refused_while_a_written_row_breaks_its_tests(rig, 
     assert rig.client.deployment("same").version == 1
 
 
+def test_apply_warns_of_what_it_leaves_out_and_a_traced_test_expects_no_timestamp(rig, tmp_path):
+    now = p4.Field(p4.EGRESS_SPEC.header, "ingress_global_timestamp")
+    stamping = samples.step("stamp", p4.Assign(samples.OUT, now), p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))
+    program = json.loads(p4.dump_program(samples.program([stamping])))
+    program["deparsers"][0]["primitives"] = [{"op": "log_msg", "parameters": []}]
+    acknowledged = rig.client.apply("stamps", body(vni := rig.vni(), program=program, entries={}))
+    assert [each.code for each in acknowledged.warnings] == ["log_messages"]
+    rig.client.wait_until_live("stamps", 1)
+    traced = tasuki(rig, "trace", "stamps", "--port", 1, "--frame", MARKED.hex(), "--as-test", "-o", "json")
+    tests = [json.loads(traced.stdout)]
+    assert not rig.client.plan("stamps", body(vni, program=program, entries={}, tests=tests)).reasons
+
+
 # Files and versions that wait
 
 
@@ -238,9 +251,9 @@ def test_the_guard_blames_no_version_for_the_drops_of_the_next(rig):
 @pytest.mark.parametrize(("most_fall", "state"), [(None, "undone"), (100, "passed")])
 def test_the_guard_undoes_an_edit_after_which_the_traffic_stops_though_nobody_waits(rig, most_fall, state):
     token = rig.add_tenant("acme", vni := rig.vni())
-    rig.deploy("acme.app", vni, **FIREWALL)
-    with sending(rig, vni, REQUEST, REQUEST, REQUEST), Client(rig.cluster.api, token) as acme:
-        edit = body(vni, **firewall.with_web_marked(FIREWALL, 10))
+    rig.deploy("acme.app", vni)
+    with sending(rig, vni, MARKED, MARKED, MARKED), Client(rig.cluster.api, token) as acme:
+        edit = body(vni, mark=8)
         acme.apply("app", edit, undo_if_drops=20, undo_if_traffic_falls=most_fall, watch_s=3)
     [event] = eventually(
         lambda: rig.client.events(
@@ -248,9 +261,47 @@ def test_the_guard_undoes_an_edit_after_which_the_traffic_stops_though_nobody_wa
         )
     )
     assert ("fell by more than 90%" in event.message) == (state == "undone")
+    rig.client.wait_for_guard("acme.app", 2)
     _, edited, *undos = rig.client.versions("acme.app")
     assert (edited.guard.state, edited.is_rejected) == (state, state == "undone")
     assert [each.author for each in undos] == ["acme"] * (state == "undone")
+
+
+def test_the_guard_blames_no_edit_that_hosts_cannot_see_for_traffic_that_ends(rig):
+    rig.deploy("unseen", vni := rig.vni(), **FIREWALL)
+    with sending(rig, vni, REQUEST, REQUEST, REQUEST):
+        guarded_edit(rig, "unseen", body(vni, **firewall.with_web_marked(FIREWALL, 10)), watch_s=2)
+    assert rig.client.wait_for_guard("unseen", 2).state == "passed"
+
+
+def test_the_guard_says_undone_only_once_its_undo_serves(rig):
+    client, vni = rig.client, rig.vni()
+    rig.deploy("held", vni, **FIREWALL)
+    with sending(rig, vni, REQUEST) as silent:
+        version = guarded_edit(rig, "held", body(vni, **BROKEN), watch_s=20)
+        silent.set()  # No verdict comes before the pause.
+        client.wait_until_live("held", version)
+        client.pause("held")
+        silent.clear()
+        expect_failure(rig, "held", version, "Version 3 would undo the edit, but someone has paused")
+    assert client.versions("held")[1].guard.state == "not_undone"
+    client.resume("held")
+    assert client.wait_for_guard("held", version).state == "undone"
+    assert client.deployment("held").reachable_version == 3
+
+
+def test_the_guard_does_not_count_the_time_for_which_a_rack_is_down(tmp_path):
+    with running_rig(tmp_path / "state") as rig:
+        client, vni = rig.client, rig.vni()
+        rig.deploy("app", vni)
+        with sending(rig, vni, MARKED, MARKED, MARKED):
+            client.apply("app", body(vni, mark=8), undo_if_drops=20, undo_if_traffic_falls=60, watch_s=4)
+            client.wait_until_live("app", 2)
+            rig.cluster.signal(signal.SIGSTOP, RACKS[1])
+            eventually(lambda: client.deployment("app").drops.get("no_path", 0) > 2500)
+            assert client.versions("app")[1].guard.state == "watching"
+            rig.cluster.signal(signal.SIGCONT, RACKS[1])
+            assert client.wait_for_guard("app", 2).state == "passed"
 
 
 def test_an_edit_that_breaks_checksums_is_found_before_any_packet_meets_it(rig, tmp_path):

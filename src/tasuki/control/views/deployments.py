@@ -39,14 +39,6 @@ from tasuki.rollout.view.situation import Counted
 COUNTS_LAST_S = 0.25
 
 
-_FRAMES_LIMITED = Reason(
-    "frames_limited",
-    "Its MTU is lower than the fabric allows, since its segments keep only 2 KB of what its parser skips or"
-    " overwrites. The plain split has no such limit, and takes over if it fits.",
-    remedy="Extract into a header stack, or skip by a narrower field.",
-)
-
-
 class _Ages(TypedDict):
     counts_age_s: float | None
     stale_counts_s: float | None
@@ -142,13 +134,11 @@ def deployment(
     tenant_mtu_bytes = min(release.chain.tenant_mtu_bytes(mtu_bytes) for release in _may_serve(state, shown))
     warnings = [
         *target.build.lost_cells,
-        *target.chain.warnings,
+        *target.chain.warnings_at(mtu_bytes),
         *warnings_of_routes(situation, shown),
         *shown.stuck,
     ]
     warnings += _outdated(state, shown)
-    if target.chain.limits_frames(mtu_bytes):
-        warnings.append(_FRAMES_LIMITED)
     warnings += warnings_of_one_machine(situation, shown)
     awaited = waiting_for(situation, shown, naming_others=tenant is None)
     health = health_of(situation, shown)
@@ -243,10 +233,26 @@ def drops(situation: Situation, counts: DeploymentCounts, tenant: str | None) ->
 
 def versions(state: State, shown: Deployment) -> list[api.Version]:
     kept = state.versions.of(shown.id).values()
-    return [_version(version) for version in sorted(kept, key=lambda v: v.number)]
+    return [_version(shown, version) for version in sorted(kept, key=lambda v: v.number)]
 
 
-def _version(version: Version) -> api.Version:
+def _guard(shown: Deployment, version: Version) -> api.Guard | None:
+    """The record says `undone` once the undo is acknowledged. That is true only when the undo serves."""
+    if version.guard is None:
+        return None
+    guard = api.Guard.model_validate(version.guard)
+    if guard.state != "undone" or (shown.reachable_version or shown.live_version or 0) > version.number:
+        return guard
+    if not shown.paused:
+        return guard.model_copy(update={"state": "undoing"})
+    outcome = (
+        f"{guard.outcome} Version {guard.undone_by_version} would undo the edit, but someone has paused the"
+        " rollout. Run `tasuki rollout resume`."
+    )
+    return guard.model_copy(update={"state": "not_undone", "outcome": outcome})
+
+
+def _version(shown: Deployment, version: Version) -> api.Version:
     return api.Version(
         number=version.number,
         author=version.author,
@@ -260,7 +266,7 @@ def _version(version: Version) -> api.Version:
         has_served=version.flipped_s is not None or version.live_s is not None,
         is_a_write=version.amends,
         is_rejected=version.is_rejected,
-        guard=api.Guard.model_validate(version.guard) if version.guard else None,
+        guard=_guard(shown, version),
         is_cosmetic=version.is_cosmetic,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),
