@@ -371,6 +371,16 @@ def test_python_gets_a_flood_of_messages_in_parts_and_other_links_go_on_meanwhil
     assert max(map(len, lists)) < len(flood) / 2
 
 
+def test_a_link_that_waits_for_python_is_not_taken_for_silent(new_bench):
+    bench = new_bench(fence_s=0.01)
+    bench.feed(frame(frames.MESSAGE, b"close") * 7000)
+    bench.datapath.probe(IN)
+    time.sleep(0.01)
+    bench.datapath.poll()
+    assert (Upcall.SILENT, IN, b"") in bench.upcalls()
+    assert (Upcall.HEARD, IN, b"") in bench.upcalls()
+
+
 def test_the_thread_reads_no_more_while_python_has_yet_to_take_its_full_outlets(monkeypatch):
     monkeypatch.setattr(far_end, "uses_rings", False)
     with contextlib.closing(Bench(native_datapath)) as bench:

@@ -312,7 +312,10 @@ class Link:
         if self._shared.untaken[self._number]:
             return
         was_stalled, self._blocked, self._stalled = self._stalled, False, False
-        if was_stalled:
+        if was_stalled:  # The answer to a probe may be behind what waits.
+            if self._silent:
+                self._tell(Upcall.HEARD)
+            self._probed_at, self._silent = math.inf, False
             self._take_frames()
 
     def _take_frames(self) -> None:

@@ -114,6 +114,7 @@ typedef struct {
     unsigned activity, wake_on;
     double fence_s, now, busy_at, shrink_at, trim_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
     size_t untaken;     /* the sum of the links' */
+    size_t resumptions;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */

@@ -343,6 +343,12 @@ static ssize_t receive(Datapath *self, Link *link, u8 *bytes, size_t most_bytes)
     return size;
 }
 
+static void end_silence(Datapath *self, Link *link) {
+    if (link->silent)
+        tell(self, link, HEARD, (Frame){0});
+    end_probe(self, link);
+}
+
 /* Returns how many bytes it read. */
 static size_t read_frames(Datapath *self, Link *link, size_t most_bytes) {
     if (!link->unread.bytes) {
@@ -354,11 +360,9 @@ static size_t read_frames(Datapath *self, Link *link, size_t most_bytes) {
         return 0;
     link->unread.used += size;
     link->read_bytes += size;
-    if (link->silent)
-        tell(self, link, HEARD, (Frame){0});
     if (link->read_bytes > link->stale_bytes)
         link->heard_at = self->now;
-    end_probe(self, link);
+    end_silence(self, link);
     take_frames(self, link);
     return size;
 }
@@ -415,18 +419,23 @@ void serve_link(Datapath *self, Link *link, u32 events) {
         read_link(self, link);
 }
 
-/* Goes on with what waited behind the messages that Python has taken, and so has handled by now. */
+/* Goes on with what waited behind the messages that Python has taken, and so has handled by now. The links take turns
+ * to go first. A link that has not been read was not silent: its answer may be behind what waits. */
 void resume_links(Datapath *self) {
+    const size_t count = self->links.used / sizeof(Link), first = self->resumptions++;
     self->has_blocked_links = false;
-    FOR_EACH(Link, link, self->links) {
+    for (size_t i = 0; i < count; i++) {
+        Link *link = find_link(self, (first + i) % count);
         if (link->untaken) {
             self->has_blocked_links = true;
             continue;
         }
         bool was_stalled = link->stalled;
         link->blocked = link->diverted = link->stalled = false;
-        if (was_stalled)
+        if (was_stalled) {
+            end_silence(self, link);
             take_frames(self, link);
+        }
     }
 }
 
