@@ -110,11 +110,16 @@ def test_a_saved_p4_utils_link_may_have_its_ports_in_the_other_order(imported):
         (LAB.replace("-i7@eth10", ""), "-i PORT@eth10.* port of fixed"),
         (LAB.replace("{cmd: /start.sh}", "{kind: nokia_srlinux}"), "scripted.*only BMv2"),
         (LAB.replace("-i 1@eth1", "-i 300@eth1"), "ports.*<= 255"),
+        (
+            LAB.replace("--device-id", "--device-id $ID --x"),
+            r"published.*`--device-id \$ID` has no plain number",
+        ),
+        (LAB.replace("-server-addr", "-server-addr 0.0.0.0:$PORT --x"), r":\$PORT` has no plain number"),
         (TUTORIAL | {"links": [["s1", "s2-p1"]]}, r"links.0. must name both its ports"),
         ({"topology": TUTORIAL}, "topology.json that it then saves"),
         (SAVED | {"nodes": [*SAVED["nodes"], {"id": "s3"}]}, "s3 has no `grpc_port`"),
     ],
-    ids=["interface", "kind", "high port", "no port", "p4app", "thrift"],
+    ids=["interface", "kind", "high port", "variable id", "variable port", "no port", "p4app", "thrift"],
 )
 def test_a_lab_that_lacks_something_is_refused_only_for_stock_switches(imported, lab, complaint):
     with pytest.raises(InputError, match=complaint):

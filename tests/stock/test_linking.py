@@ -48,7 +48,17 @@ def test_two_generated_tenants_share_one_switch(switch, seed):
     assert_as_unsplit(switch, tenants)
 
 
-# BMv2 itself aborts on some of these, as on a division by zero.
+@pytest.mark.parametrize("operator", ["/", "%", "<<", ">>"])
+@pytest.mark.parametrize("offset", [0, 2], ids=["unsigned", "signed"])
+def test_arithmetic_that_would_abort_bmv2_gives_what_the_emulator_gives(switch, operator, offset):
+    a, b = (p4.op("-", each, offset) if offset else each for each in (samples.A, samples.B))
+    program = samples.running(p4.Assign(samples.OUT, p4.op(operator, a, b)))
+    assert_as_unsplit(
+        switch, [whole(program, *(samples.frame(a=a, b=b) for a in (0, 1, 9) for b in range(5)))]
+    )
+
+
+# BMv2 itself aborts on some of these.
 @pytest.mark.parametrize("switch", LABS[:1], indirect=True)
 def test_programs_that_use_every_construct_are_linked_rightly_or_refused(switch):
     tenants = []

@@ -81,8 +81,7 @@ def test_rows_keep_their_precedence_when_the_gap_between_two_priorities_is_used_
     write(switch, rows.apply(0, lone | row(1)))
     sizes = []
     for priority in range(2, 50):
-        write(switch, updates := rows.apply(priority, row(priority)))
-        sizes.append(len(updates.inserts))
+        sizes.append(write(switch, rows.apply(priority, row(priority))))
     assert max(sizes) > 20
     for revision in range(1, 50):
         left = run(switch, slot, 1, samples.frame(a=0), revision=revision)[1]

@@ -14,6 +14,7 @@ from msgspec import structs
 from tasuki import p4
 from tasuki.emulator.device import Device
 from tasuki.emulator.process import serving
+from tasuki.entries import Catalog, Contents, Schema, TableEntry, Transaction, Update, Verb
 from tasuki.fabric import Endpoint, Fabric, Port, StockSwitch, Switch, needs_of, pack
 from tasuki.forwarding import (
     Binding,
@@ -27,14 +28,16 @@ from tasuki.forwarding import (
     RouteEntry,
     Run,
 )
+from tasuki.forwarding.feeds import Feed
 from tasuki.forwarding.packets import record
 from tasuki.stock_agent.device import AgentDevice
 from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, NodeChange
+from tasuki.writes.log import record_of
 from tests.control.domain.rig import BLOBS, MODEL, bank, directory_of, keep, program
 from tests.support.stock import one_switch
 from tests.support.waiting import until
 
-BOOT, NAME = "boot", "marker"
+BOOT, NAME, MANY_ROWS = "boot", "marker", 600
 FRAME = bytes(12) + b"\x08\x00" + bytes(50)
 FABRIC = Fabric(
     "one",
@@ -151,3 +154,55 @@ def test_what_a_switchs_queue_drops_is_counted_while_its_routes_stay(switch):
             return node.counts()[NAME]
 
     assert asyncio.run(drop_three()) == {"link_overload": 3}
+
+
+def insertion_of(kinds):
+    """Return the record of a first write."""
+    own = program_without_registers(MANY_ROWS)
+    schema = Schema.of(own)
+    transaction = Transaction(Contents(Catalog.of(own, schema, p4.Entries()).base))
+    for kind in kinds:
+        row = TableEntry("marks", (p4.Masked(kind, 0xFFFF),), calls=(p4.Call("stamp", (kind,)),))
+        transaction.apply(schema.check(Update(Verb.INSERT, row)), schema, 1)
+    return record_of(1, transaction.changes())
+
+
+def test_a_write_that_is_under_way_does_not_go_on_into_the_next_pipeline(switch):
+    async def outcomes():
+        async with pair_on(switch) as pair:
+            answers, written = [], (insertion_of(range(MANY_ROWS)),)
+            for is_deleted in (True, False):
+                await pair.reprogram(MANY_ROWS)
+                number = await pair.install(bank(7, ()))
+                pair.agent.replicas.feed(Feed(0, number, 0, 0, 1, written), answers.append)
+                replica = pair.agent.node.runner(number, 0).replica
+                while not replica.segment.rooms["marks"].rows:
+                    await asyncio.sleep(0)
+                # The switch goes down at once, and with the write still under way, if it has no routes.
+                await pair.change(pair.agent, remove_generations=frozenset({number} if is_deleted else ()))
+            await until(lambda: len(answers) == 2)
+            return [each.has_failed for each in answers]
+
+    assert asyncio.run(outcomes()) == [True, False]
+
+
+def test_the_rows_of_an_old_version_are_deleted_in_short_steps(switch, monkeypatch):
+    async def deletions_in_each_round():
+        async with pair_on(switch) as pair:
+            await pair.reprogram(MANY_ROWS)
+            number = await pair.install(bank(7, range(MANY_ROWS)))
+            await pair.change(pair.agent, remove_generations=frozenset({number}))
+            deleted, write = [0], switch._stub.Write
+
+            def counting(request):
+                deleted[-1] += len(request.updates)
+                return write(request)
+
+            monkeypatch.setattr(switch._stub, "Write", counting)
+            await pair.change(pair.agent)
+            while sum(deleted) < MANY_ROWS:
+                deleted.append(0)
+                await asyncio.sleep(0)
+            return deleted
+
+    assert max(asyncio.run(deletions_in_each_round())) <= MANY_ROWS // 2

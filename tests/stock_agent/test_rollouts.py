@@ -24,7 +24,7 @@ from tests.support.stock import LABS, short_folder
 from tests.support.waiting import eventually
 
 MORE_WRITES_THAN_FIT = 300
-"""A table of the probe program has room for 268 rows."""
+"""A table of the probe program has room for 264 rows."""
 
 
 def test_a_register_and_counters_are_kept_exactly_through_edits_drains_and_reads(rig):

@@ -23,6 +23,7 @@ import grpc
 from finsy.proto import p4r, p4r_grpc
 
 from tasuki import p4
+from tasuki.p4.interpreter import values
 from tasuki.stock.base import CPU_PORT
 from tests.support.waiting import PATIENCE_S
 
@@ -130,9 +131,15 @@ class InterpretedSwitch(p4r_grpc.P4RuntimeServicer):
         return p4r.SetForwardingPipelineConfigResponse()
 
     def Write(self, request, context):  # noqa: N802
+        errors = []
         for update in request.updates:  # Packets may pass between two updates.
             with self._lock:
-                self._update(update.type, update.entity.table_entry)
+                try:
+                    self._update(update.type, update.entity.table_entry)
+                except AssertionError as error:
+                    errors.append(str(error))
+        if errors:
+            context.abort(grpc.StatusCode.UNKNOWN, errors[0])
         return p4r.WriteResponse()
 
     def _update(self, kind, entry):
@@ -144,11 +151,11 @@ class InterpretedSwitch(p4r_grpc.P4RuntimeServicer):
         if kind == p4r.Update.DELETE:
             del rows[key]
         else:
+            assert key in rows or len(rows) < table.size, f"{name} is full"
             action = self._actions[entry.action.action.action_id]
             arguments = tuple(int.from_bytes(each.value) for each in entry.action.action.params)
             assert not any(value >> p.bitwidth for value, p in zip(arguments, action.params, strict=True))
             rows[key] = p4.Entry(key[0], (p4.Call(action.preamble.name, arguments),), entry.priority)
-        assert len(rows) <= table.size
         # Of rows with one priority, the newest wins here, and mostly the oldest on BMv2.
         ranked = sorted(rows.values(), key=lambda row: row.priority)[::-1]
         self._interpreter.entries.tables[name] = p4.TableEntries(ranked)
@@ -174,6 +181,18 @@ def _match(field, given):
     return p4.Masked(value, mask)
 
 
+def _abort_where_bmv2_does():
+    """The reference interpreter gives these operations a value."""
+
+    def asserting(operation, holds):
+        return lambda a, b: operation(a, b) if holds(a, b) else os.abort()
+
+    for name in ("/", "%"):
+        values._OPERATORS[name] = asserting(values._OPERATORS[name], lambda a, b: a >= 0 and b > 0)
+    for name in ("<<", ">>"):
+        values._OPERATORS[name] = asserting(values._OPERATORS[name], lambda _, b: b >= 0)
+
+
 def _run_switch(address, own_path, cables):
     """`cables` has, by port, the path of the neighbour's datagram socket and the port at that end."""
     wire, far_ends = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM), dict(cables)
@@ -196,6 +215,7 @@ def _run_switch(address, own_path, cables):
         switch.stop()
         os._exit(0)
 
+    _abort_where_bmv2_does()
     switch = InterpretedSwitch(address, transmit)
     for task in (listen, stop_when_input_ends):
         threading.Thread(target=task, daemon=True).start()

@@ -62,8 +62,11 @@ def one_switch(lab):
 
 
 def write(switch, updates):
-    switch.write(p4r.Update.INSERT, updates.inserts)
-    switch.write(p4r.Update.DELETE, updates.deletes)
+    """Return how many rows were inserted."""
+    steps = list(updates)
+    for is_insertion, rows in steps:
+        switch.write(p4r.Update.INSERT if is_insertion else p4r.Update.DELETE, rows)
+    return sum(len(rows) for is_insertion, rows in steps if is_insertion)
 
 
 def run(switch, slot, port, frame, *, replica=1, revision=0):

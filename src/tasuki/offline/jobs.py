@@ -104,6 +104,8 @@ def _compile(job: SplitJob) -> CompiledSplit | Refusal | None:
     program, entries, found = outcome
     if refusal := stock.refusal_of(name, service, (load_segment(each.program) for each in found.segments)):
         return refusal
+    if refusal := stock.refusal_of_groups(service, program, entries):
+        return refusal
     if job.to_beat and job.to_beat <= _cost(found):
         return None
     warned = with_omissions(found, _omissions(job.deployment.program, job.deployment.entries))

@@ -6,10 +6,12 @@ from graphlib import CycleError, TopologicalSorter
 from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal, Service
+from tasuki.p4.statements import flatten, operands
+from tasuki.stock.arithmetic import MOST_NESTED_GUARDS, guarded
 from tasuki.stock.base import PORT_BITS
 from tasuki.stock.memory import MOST_DIGEST_BITS, WORD_BITS
 from tasuki.stock.slots import record_bits
-from tasuki.stock.tables import is_fixed
+from tasuki.stock.tables import is_fixed, most_members
 
 _FAN_OUTS = {p4.MULTICAST_GROUPS: "multicast", p4.INGRESS_SESSIONS: "clones", p4.EGRESS_SESSIONS: "clones"}
 
@@ -31,9 +33,23 @@ def refusal_of(name: str, service: Service, programs: Iterable[p4.Program]) -> R
     return None
 
 
+def refusal_of_groups(service: Service, program: p4.Program, entries: p4.Entries) -> Refusal | None:
+    """Say which table's groups a stock switch has no room for."""
+    for table in program.tables().values() if service.stock else ():
+        groups = {row.calls for row in entries.of(table.name).rows if len(row.calls) > 1}
+        if (members := sum(map(len, groups))) > (most := most_members(table)):
+            message = (
+                f"The different groups of {table.name} have {members} members in all, "
+                f"and a stock switch has room for {most}."
+            )
+            remedy = "Give the table a larger size, or more of its rows the same group."
+            return Refusal((Reason("unsupported", message, subjects=(table.name,), remedy=remedy),))
+    return None
+
+
 def require_linkable(name: str, *segments: p4.Program) -> None:
     """Raise `UnsupportedError`, which names every feature of the segments that cannot be linked."""
-    finders = _in_headers, _in_tables, _in_arrays, _in_code, _in_parser
+    finders = _in_headers, _in_tables, _in_arrays, _in_code, _in_arithmetic, _in_parser
     if features := sorted({each for segment in segments for find in finders for each in find(segment)}):
         raise UnsupportedError(f"{name} cannot run on a stock switch, since it has: {'; '.join(features)}.")
 
@@ -79,6 +95,28 @@ def _in_code(segment: p4.Program) -> Iterator[str]:
         yield "CRCs with parameters of their own"  # P4Runtime cannot set them.
     if any(isinstance(each, p4.Truncate) for each in code) and any(c.with_payload for c in calculations):
         yield "both truncation and a hash of the payload"  # The hash would see up to 14 bytes more.
+
+
+def _in_arithmetic(segment: p4.Program) -> Iterator[str]:
+    if any(guarded(each, segment).depth > MOST_NESTED_GUARDS for each in _expressions(segment) if each):
+        yield f"divisions that are nested over {MOST_NESTED_GUARDS} deep in divisors or signed dividends"
+
+
+def _expressions(segment: p4.Program) -> Iterator[p4.Expression | None]:
+    yield from (each.condition for each in segment.checksums)
+    for node in segment.nodes():
+        if isinstance(node, p4.Conditional):
+            yield node.condition
+        else:
+            yield from (each for statement in p4.statements_in(node) for each in operands(statement))
+    for step in _parser_steps(segment):
+        match step:
+            case p4.Extract(_, bits) | p4.ExtractNext(_, bits) | p4.Advance(bits):
+                yield bits
+            case p4.Verify(condition, error):
+                yield from (condition, error)
+            case _:
+                yield from (each for statement in flatten([step]) for each in operands(statement))
 
 
 def _in_parser(segment: p4.Program) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """Gives everything that a segment names a prefix, so that no two segments of a switch share anything.
 
 `standard_metadata` is renamed too. The result is therefore no program to run until it has been embedded.
+Every expression passes here once, so this is also where its arithmetic is guarded.
 """
 
 from collections.abc import Mapping
@@ -10,6 +11,8 @@ from typing import Any, TypeVar, cast
 from msgspec import structs
 
 from tasuki import p4
+from tasuki.p4.expressions import rewrite
+from tasuki.stock.arithmetic import guarded
 from tasuki.stock.base import hidden
 from tasuki.stock.tables import is_fixed
 
@@ -58,6 +61,8 @@ class Names:
     def _renamed(self, part: object) -> object:
         if isinstance(part, p4.Field):
             return p4.Field(self.of(part.header), part.name)
+        if isinstance(part, p4.Op):
+            return rewrite(guarded(part, self.segment).expression, self._renamed_leaf)
         if type(part) is tuple:
             return tuple(map(self._renamed, part))
         if not is_dataclass(part):
@@ -66,6 +71,9 @@ class Names:
         for name in _NAMING_ATTRIBUTES.get(type(part), ()):
             values[name] = None if values[name] is None else self.of(str(values[name]))
         return replace(cast(Any, part), **values)
+
+    def _renamed_leaf(self, part: p4.Expression) -> p4.Expression:
+        return part if isinstance(part, p4.Op) else self.renamed(part)
 
     def call(self, table: str, call: p4.Call) -> p4.Call:
         return p4.Call(self.of_action(table, call.action), call.arguments)

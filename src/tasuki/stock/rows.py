@@ -5,9 +5,9 @@ later ones, and cuts short the ranges of the rows that it replaces. No packet ha
 write has been answered, so no packet can see any of those steps.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field, replace
+from itertools import chain, islice
 from typing import NamedTuple
 
 from sortedcontainers import SortedDict
@@ -35,12 +35,17 @@ class StockRow(NamedTuple):
     cell: int | None = None
 
 
-@dataclass(slots=True)
-class Updates:
-    """Rows of the linked program, each with its table. All insertions must be made before any deletion."""
+class Step(NamedTuple):
+    """Rows of the linked program, each with its table, to insert or else to delete."""
 
-    inserts: list[tuple[str, p4.Entry]] = field(default_factory=list)
-    deletes: list[tuple[str, p4.Entry]] = field(default_factory=list)
+    is_insertion: bool
+    rows: list[tuple[str, p4.Entry]]
+
+
+Updates = Iterator[Step]
+"""To be made in order, and after all earlier updates of the table, since numbers are used again at once."""
+_Run = tuple[int, tuple[p4.Call, ...]]
+"""Some calls, behind the number of the first."""
 
 
 class Numbers:
@@ -69,16 +74,8 @@ class TableRoom:
         self.table, self.rows = table, 0
         self.calls, self.cells = Numbers(tables.NO_CALL + 1), Numbers()
 
-    def require(self, rows: int, calls: int) -> None:
-        if (
-            self.rows + rows > tables.most_rows(self.table.source)
-            or self.calls.taken + calls > self.table.most_calls
-        ):
-            raise InputError(f"The stock switch has no room for more rows of {self.table.source.name}.")
 
-
-@dataclass(frozen=True, slots=True)
-class _HeldRow:
+class _HeldRow(NamedTuple):
     """A row of `find`. One that `is_relabelled` has left its calls and its counter to a later one."""
 
     key: RowKey
@@ -106,6 +103,9 @@ class TableRows:
         self._live: dict[RowKey, _HeldRow] = {}
         self._ended: list[_HeldRow] = []
         self._labels: SortedDict = SortedDict()
+        self._runs: dict[tuple[p4.Call, ...], int] = {}  # Rows with equal calls share them.
+        self._callers: Counter[int] = Counter()  # How many rows have each first call.
+        self._own_calls = 0
 
     def key_of(self, match: Iterable[p4.Match], priority: int) -> RowKey:
         parts: list[p4.Match] = []
@@ -130,27 +130,43 @@ class TableRows:
         return changes
 
     def require_room(self, changes: Mapping[RowKey, StockRow | None]) -> None:
-        """Raise `InputError` unless `apply` is sure to find room."""
-        calls = sum(len(row.calls) for row in changes.values() if row)
+        """Raise `InputError` unless `apply` is sure to find room.
+
+        A replica keeps to its own share, so one that is ahead cannot take the room that another needs to
+        catch up. With nothing below its floor, its share holds any one write.
+        """
+        new = [row for row in changes.values() if row]
         is_tight = self._is_ranked and self._labelled(changes) is None
-        replaced = len(self._live) if is_tight else len(changes.keys() & self._live.keys())
-        self._room.require(len(changes) + replaced * (1 + is_tight), calls)
+        rows = len(new) + (len(self._live.keys() - changes.keys()) if is_tight else 0)
+        calls = sum(map(len, {row.calls for row in new} - self._runs.keys()))
+        source = self._table.source
+        for more, own, shared, most in (
+            (rows, len(self._live) + len(self._ended), self._room.rows, tables.most_rows(source)),
+            (calls, self._own_calls, self._room.calls.taken, tables.most_calls(source)),
+        ):
+            if own + more > most or shared + more > tables.REPLICAS * most:
+                raise InputError(f"The stock switch has no room for more rows of {source.name}.")
 
     def apply(self, revision: int, changes: Mapping[RowKey, StockRow | None]) -> Updates:
         """Put rows in force from a revision on, which must be later than any before. None deletes a row."""
-        updates, labels = Updates(), self._labelled(changes) if self._is_ranked else SortedDict()
-        for key in changes.keys() & self._live.keys():
-            self._end(self._live.pop(key), revision, updates)
+        labels = self._labelled(changes) if self._is_ranked else SortedDict()
+        replaced = [self._live.pop(key) for key in changes.keys() & self._live.keys()]
+        begun, runs = list[_HeldRow](), list[_Run]()
         if labels is None:
             labels = self._spread(changes)
-            for key, held in [each for each in self._live.items() if each[0]]:
-                self._end(replace(held, is_relabelled=True), revision, updates)
-                self._begin(replace(held, label=labels[_rank(key, held.row)], first=revision), updates)
+            for held in (each for each in self._live.values() if each.key):
+                replaced.append(held._replace(is_relabelled=True))
+                begun.append(held._replace(label=labels[_rank(held.key, held.row)], first=revision))
         self._labels = labels
-        for key, row in changes.items():
-            if row is not None:
-                self._begin(self._new(key, row, revision, updates), updates)
-        return updates
+        begun += (self._new(key, row, revision, runs) for key, row in changes.items() if row is not None)
+        ended = [held._replace(last=revision - 1) for held in replaced]
+        self._ended += ended
+        self._live.update((held.key, held) for held in begun)
+        self._room.rows += len(begun)
+        return chain(
+            self._cutting_short(replaced, ended),
+            _steps(chain(self._calls_of(runs), map(self._found_by, begun)), is_insertion=True),
+        )
 
     def has_rows_before(self, floor: int) -> bool:
         return bool(self._ended) and self._ended[0].last < floor
@@ -199,41 +215,43 @@ class TableRows:
 
     # Rows
 
-    def _new(self, key: RowKey, row: StockRow, revision: int, updates: Updates) -> _HeldRow:
+    def _new(self, key: RowKey, row: StockRow, revision: int, new_runs: list[_Run]) -> _HeldRow:
         if key is None:
             label = _OF_A_DEFAULT
         elif self._is_ranked:
             label = self._labels[_rank(key, row)]
         else:
             label = _LOWEST + sum(part.mask.bit_count() for part in key[0] if isinstance(part, p4.Masked))
-        first_call = self._room.calls.take(len(row.calls)) if row.calls else tables.NO_CALL
-        held = _HeldRow(key, row, first_call, tables.NO_CELL, label, revision)
+        if row.calls and row.calls not in self._runs:
+            self._runs[row.calls] = self._room.calls.take(len(row.calls))
+            self._own_calls += len(row.calls)
+            new_runs.append((self._runs[row.calls], row.calls))
+        first_call, cell = self._runs.get(row.calls, tables.NO_CALL), tables.NO_CELL
+        self._callers[first_call] += 1
         if row.cell is not None:
-            held = replace(held, cell=self._room.cells.take())
-            self.counted[held.cell] = row.cell
-        updates.inserts += self._calls_of(held)
-        return held
+            cell = self._room.cells.take()
+            self.counted[cell] = row.cell
+        return _HeldRow(key, row, first_call, cell, label, revision)
 
-    def _begin(self, held: _HeldRow, updates: Updates) -> None:
-        self._live[held.key] = held
-        self._room.rows += 1
-        updates.inserts.append(self._found_by(held))
-
-    def _end(self, held: _HeldRow, revision: int, updates: Updates) -> None:
-        self._ended.append(ended := replace(held, last=revision - 1))
-        updates.inserts.append(self._found_by(ended))
-        updates.deletes.append(self._found_by(held))
+    def _cutting_short(self, replaced: list[_HeldRow], ended: list[_HeldRow]) -> Updates:
+        """A row's shorter range comes before its longer one goes, so earlier revisions always find one."""
+        insertions = _steps(map(self._found_by, ended), is_insertion=True)
+        deletions = _steps(map(self._found_by, replaced), is_insertion=False)
+        return chain.from_iterable(zip(insertions, deletions, strict=True))
 
     def _delete(self, gone: list[_HeldRow]) -> Updates:
-        updates = Updates(deletes=list(map(self._found_by, gone)))
         self._room.rows -= len(gone)
+        runs = list[_Run]()
         for held in (each for each in gone if not each.is_relabelled):
-            updates.deletes += self._calls_of(held)
-            if held.row.calls:
-                self._room.calls.give_back(held.first_call, len(held.row.calls))
+            self._callers[held.first_call] -= 1
+            if (calls := held.row.calls) and not self._callers[held.first_call]:
+                del self._callers[held.first_call], self._runs[calls]
+                self._own_calls -= len(calls)
+                self._room.calls.give_back(held.first_call, len(calls))
+                runs.append((held.first_call, calls))
             if self.counted.pop(held.cell, None) is not None:
                 self._room.cells.give_back(held.cell)
-        return updates
+        return _steps(chain(map(self._found_by, gone), self._calls_of(runs)), is_insertion=False)
 
     def _found_by(self, held: _HeldRow) -> tuple[str, p4.Entry]:
         keys, calls = zip(self._table.source.keys, self._table.key_bits, strict=True), held.row.calls
@@ -248,10 +266,16 @@ class TableRows:
         found = self._table.found(held.first_call, len(calls), held.cell, hit=bool(held.key and calls))
         return self._table.name, p4.Entry(match, (found,), held.label)
 
-    def _calls_of(self, held: _HeldRow) -> Iterator[tuple[str, p4.Entry]]:
-        for number, call in enumerate(held.row.calls, held.first_call):
-            renamed = p4.Call(action_name(self._table.name, call.action), call.arguments)
-            yield self._table.calls_name, p4.Entry((p4.Masked(number, _ONES),), (renamed,))
+    def _calls_of(self, runs: list[_Run]) -> Iterator[tuple[str, p4.Entry]]:
+        for first, calls in runs:
+            for number, call in enumerate(calls, first):
+                renamed = p4.Call(action_name(self._table.name, call.action), call.arguments)
+                yield self._table.calls_name, p4.Entry((p4.Masked(number, _ONES),), (renamed,))
+
+
+def _steps(rows: Iterator[tuple[str, p4.Entry]], *, is_insertion: bool) -> Updates:
+    while some := list(islice(rows, tables.ROWS_IN_A_STEP)):
+        yield Step(is_insertion, some)
 
 
 def _rank(key: RowKey, row: StockRow) -> tuple[int, int]:

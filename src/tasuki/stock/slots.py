@@ -7,7 +7,7 @@ from typing import NamedTuple
 from tasuki import p4
 from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, MemoryRegion, RegionAllocator, padded_bits
 from tasuki.stock.renaming import Names
-from tasuki.stock.tables import LinkedTable, is_fixed, most_rows
+from tasuki.stock.tables import REPLICAS, LinkedTable, is_fixed, most_rows
 
 
 class Ring(NamedTuple):
@@ -36,7 +36,7 @@ class SegmentSlot:
         for name, table in segment.tables().items():
             if not is_fixed(table):
                 counts = (
-                    memory.take(2 * COUNT_BITS, most_rows(table))
+                    memory.take(2 * COUNT_BITS, REPLICAS * most_rows(table))
                     if table.direct_counter is not None
                     else None
                 )

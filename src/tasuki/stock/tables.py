@@ -17,9 +17,12 @@ from tasuki.stock.memory import MemoryRegion
 NO_CALL, NO_CELL = 0, (1 << base.NUMBER_BITS) - 1
 """Without a call, the program's own default action runs."""
 
-_ROWS_FOR_EACH, _SPARE_ROWS = 3, 256
-"""Room for two versions' rows, and for the earlier revisions that packets may still meet."""
-_CALLS_FOR_A_GROUP = 8
+ROWS_IN_A_STEP = 100
+"""Of one P4Runtime write. While they are cut short, that many rows are on the switch twice."""
+REPLICAS = 2
+"""A table has room for that many full replicas, as the old and the new version of an edit are."""
+_SPARE_ROWS = 256
+_MEMBERS_FOR_A_ROW, _FEWEST_MEMBERS = 8, 1 << 14
 _PARAMETERS = (
     *(p4.Parameter(name, base.NUMBER_BITS) for name in ("call", "choices", "cell")),
     p4.Parameter("hit", 1),
@@ -35,7 +38,18 @@ def is_fixed(table: p4.Table) -> bool:
 
 
 def most_rows(table: p4.Table) -> int:
-    return _ROWS_FOR_EACH * max(table.max_size if table.keys else 0, len(table.const_entries)) + _SPARE_ROWS
+    """Return one replica's room: for a full table, and for a write that replaces all its rows."""
+    return 2 * max(table.max_size if table.keys else 0, len(table.const_entries)) + _SPARE_ROWS
+
+
+def most_members(table: p4.Table) -> int:
+    """Return how many members a table's groups may have in all. Equal groups count once."""
+    return max(_MEMBERS_FOR_A_ROW * table.max_size, _FEWEST_MEMBERS) if table.selector else 0
+
+
+def most_calls(table: p4.Table) -> int:
+    """Return one replica's room, as `most_rows` does."""
+    return most_rows(table) + 2 * most_members(table)
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,10 +64,6 @@ class LinkedTable:
     @property
     def calls_name(self) -> str:
         return f"{self.name}$call"
-
-    @property
-    def most_calls(self) -> int:
-        return most_rows(self.source) * (_CALLS_FOR_A_GROUP if self.source.selector else 1)
 
     def found(
         self, call: int = NO_CALL, choices: int = 0, cell: int = NO_CELL, *, hit: bool = False
@@ -84,7 +94,7 @@ class LinkedTable:
             (action,),
             self.found(),
             self.calls_name,
-            most_rows(self.source),
+            REPLICAS * most_rows(self.source) + ROWS_IN_A_STEP,
             const_default=True,
         )
 
@@ -96,6 +106,6 @@ class LinkedTable:
             renamed.actions,
             renamed.default,
             following,
-            self.most_calls,
+            REPLICAS * most_calls(self.source),
             const_default=True,
         )

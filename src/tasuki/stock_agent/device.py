@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 from typing import Any, NoReturn, cast
@@ -49,6 +49,12 @@ def run_agent(name: str, fabric: Fabric, directory: Directory, **options: Any) -
 def _give_up(reason: str) -> NoReturn:
     log.error("the stock switch is lost", reason=reason)
     os._exit(1)
+
+
+def _in_the_background(steps: Iterator[None]) -> None:
+    """Take one step in each round of the event loop."""
+    for _ in itertools.islice(steps, 1):
+        asyncio.get_running_loop().call_soon(_in_the_background, steps)
 
 
 class AgentNode(Node):
@@ -123,6 +129,8 @@ class AgentDevice(Device):
 
     def _empty(self) -> None:
         super()._empty()
+        for segment in self._segments.values():
+            segment.unload()
         self._segments, self._coming, self._twins = {}, {}, {}
 
     def _compile(self, fitting: FittingPipeline) -> DeviceTables:
@@ -172,6 +180,7 @@ class AgentDevice(Device):
         self._coming, self._twins = {}, {twin: each for twin, each in self._twins.items() if each in in_use}
         for replica in unused:
             replica.unload()
+            _in_the_background(replica.segment.write_queued())
 
     def _counter_memory(self, segment: str) -> Callable[[str], CounterMemory]:
         """The counts lag the switch's. So they end with the process, and the leader reports their loss."""

@@ -1,23 +1,26 @@
 """A bank and its writes on a stock switch, and what stands for a segment in the packet loop's rules."""
 
-from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 
+import structlog
 from finsy.proto import p4r
 
 from tasuki import p4
 from tasuki.emulator import engine
 from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.entries import ItemChange, ItemKind, items
+from tasuki.errors import ConflictError, InputError
 from tasuki.forwarding.feeds import FeedRecord, choose_revision
 from tasuki.stock.rows import RowKey, StockRow, TableRows, Updates
 from tasuki.stock_agent.segments import StockSegment
 from tasuki.stock_agent.switch import DrivenSwitch
 
-_ROWS_IN_A_STEP = 200
 _Changes = Mapping[str, Mapping[RowKey, StockRow | None]]
+
+log = structlog.get_logger()
 
 
 class StockReplica:
@@ -42,7 +45,8 @@ class StockReplica:
         self._switch, self._entries, self._on_publish = switch, entries, on_publish
         self._rows = {name: TableRows(room, number) for name, room in segment.rooms.items()}
         self._formats: dict[str, RowFormat] = {}
-        self._unwritten: deque[Callable[[], None]] = deque()
+        self._is_unloaded = False
+        self._rejection: str | None = None
 
     @property
     def tables(self) -> tuple[str, ...]:
@@ -50,13 +54,13 @@ class StockReplica:
 
     def load(self) -> Iterator[None]:
         """Write the bank's rows. Raises `InputError`, and writes none, if they do not fit."""
-        changes = {name: rows.first_rows(self._entries.of(name)) for name, rows in self._rows.items()}
-        yield from self._change(0, changes)
+        self._queue_the_bank()
+        yield from self._write_queued()
 
     def unload(self) -> None:
-        """Delete all its rows. A feed that is under way then changes nothing."""
+        """Queue the deletion of all its rows. A feed that is under way then fails."""
         self._delete_all()
-        self._rows = {}
+        self._is_unloaded = True
 
     def attach(self, twin: engine.Replica, formats: tuple[RowFormat, ...]) -> None:
         self.twin, self._formats = twin, {form.name: form for form in formats}
@@ -71,26 +75,39 @@ class StockReplica:
                 decode = self._row if space.kind is ItemKind.ROW else self._default
                 decoded = (decode(space.name, change) for change in items.decode_changes(encoded))
                 changes.setdefault(space.name, {}).update(filter(None, decoded))
+        self._require_no_rejection()
+        if self._has_rows_before_the_floor():  # As a new replica has, once it has caught up with the floor.
+            yield from self._raise_the_floor()
         self._require_room(changes)
         yield from self.twin.apply(record)
-        yield from self._change(record.revision, changes)
+        self._change(record.revision, changes)
+        yield from self._write_queued()
         self._find_counters()
 
     def publish(self) -> Iterator[None]:
-        self._on_publish(self)
-        if ended := {name: rows for name, rows in self._rows.items() if rows.has_rows_before(self.floor)}:
-            self.segment.fetch_row_counts()
-        for name, rows in ended.items():
-            self._delete(name, partial(rows.collect, self.floor))
+        yield from self._raise_the_floor()
         self.twin.through, self.twin.floor = self.through, self.floor
         yield from self.twin.publish()
 
     def clear(self) -> None:
+        self._require_its_place()
         self._delete_all()
         self.twin.clear()
-        for _ in self.load():
-            pass
+        self._rejection = None
+        self._queue_the_bank()
         self._find_counters()
+
+    def _raise_the_floor(self) -> Iterator[None]:
+        yield from self._write_queued()
+        self._on_publish(self)
+        if self._has_rows_before_the_floor():
+            self.segment.fetch_row_counts()
+            for name, rows in self._rows.items():
+                self._delete(name, partial(rows.collect, self.floor))
+            yield from self._write_queued()
+
+    def _has_rows_before_the_floor(self) -> bool:
+        return any(rows.has_rows_before(self.floor) for rows in self._rows.values())
 
     def _row(self, table: str, change: ItemChange) -> tuple[RowKey, StockRow | None] | None:
         """A key that this version cannot match is passed over, and calls that it lacks delete their row."""
@@ -112,26 +129,54 @@ class StockReplica:
         calls = items.calls_in(change.value) if change.value else ()
         return None, StockRow(calls) if self._formats[table].can_hold(calls) else None
 
+    # Rows
+
+    def _require_its_place(self) -> None:
+        """To be called after each pause, before the switch is used again."""
+        if self._is_unloaded or not self.segment.is_loaded:
+            raise ConflictError("The replica is no longer on its switch.")
+
+    def _require_no_rejection(self) -> None:
+        if self._rejection:
+            raise InputError(self._rejection)
+
     def _require_room(self, changes: _Changes) -> None:
         for name, own in changes.items():
             self._rows[name].require_room(own)
 
-    def _change(self, revision: int, changes: _Changes) -> Iterator[None]:
-        """All tables take their room at once, before another replica can."""
-        changes = {name: own for name, own in changes.items() if name in self._rows}
-        self._require_room(changes)
-        for name, own in changes.items():
-            self._queue(self._rows[name].apply(revision, own))
-        while self._unwritten:
-            self._unwritten.popleft()()
-            yield
+    def _queue_the_bank(self) -> None:
+        self._change(0, {name: rows.first_rows(self._entries.of(name)) for name, rows in self._rows.items()})
 
-    def _queue(self, updates: Updates) -> None:
-        for kind, rows in ((p4r.Update.INSERT, updates.inserts), (p4r.Update.DELETE, updates.deletes)):
-            for start in range(0, len(rows), _ROWS_IN_A_STEP):
-                self._unwritten.append(
-                    partial(self._switch.write, kind, rows[start : start + _ROWS_IN_A_STEP])
+    def _change(self, revision: int, changes: _Changes) -> None:
+        """All tables take their room at once, before another replica can."""
+        self._require_its_place()
+        self._require_room(changes)
+        updates = [self._rows[name].apply(revision, own) for name, own in changes.items()]
+        self.segment.queue(self._adding(chain.from_iterable(updates)))
+
+    def _write_queued(self) -> Iterator[None]:
+        yield from self.segment.write_queued()
+        self._require_its_place()
+        self._require_no_rejection()
+
+    def _adding(self, updates: Updates) -> Iterator[None]:
+        """After a rejection the replica still answers for its earlier revisions, and takes no feed."""
+        try:
+            for step in updates:
+                self._switch.try_to_write(
+                    p4r.Update.INSERT if step.is_insertion else p4r.Update.DELETE, step.rows
                 )
+                yield
+        except InputError as error:
+            self._rejection = str(error)
+
+    def _deleting(self, updates: Updates) -> Iterator[None]:
+        for step in updates:
+            try:
+                self._switch.try_to_write(p4r.Update.DELETE, step.rows)
+            except InputError as error:
+                log.warning("some rows to delete were not on the switch", reason=str(error))
+            yield
 
     def _find_counters(self) -> None:
         for name, rows in self._rows.items():
@@ -147,13 +192,10 @@ class StockReplica:
             self._delete(name, rows.clear)
 
     def _delete(self, table: str, delete: Callable[[], Updates]) -> None:
-        """This does not pause, since another replica may take the numbers of the rows' calls at once."""
         before, updates = set(self._rows[table].counted), delete()
         for cell in before - self._rows[table].counted.keys():
             self.segment.row_counters[table].pop(cell, None)
-        self._queue(updates)
-        while self._unwritten:
-            self._unwritten.popleft()()
+        self.segment.queue(self._deleting(updates))
 
 
 @dataclass(eq=False, slots=True)

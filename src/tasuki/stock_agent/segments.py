@@ -4,6 +4,7 @@ The engine runs no packet here. It keeps the state in the form in which hand-ove
 it, so none of those knows that the switch is a stock one.
 """
 
+from collections import deque
 from collections.abc import Iterator, Mapping
 
 from tasuki import p4
@@ -38,7 +39,11 @@ class Image:
 
 
 class StockSegment:
-    """`row_counters` says where the engine counts each cell of a table's direct counter."""
+    """`row_counters` says where the engine counts each cell of a table's direct counter.
+
+    All its replicas' rows reach the switch through one queue. So a number that one replica has given back may
+    be taken at once by another, whose rows then follow the deletions.
+    """
 
     def __init__(self, switch: DrivenSwitch, slot: SegmentSlot, running: engine.RunningSegment) -> None:
         self.slot = slot
@@ -46,6 +51,27 @@ class StockSegment:
         self.row_counters: dict[str, dict[int, tuple[RowCounters, int]]] = {name: {} for name in slot.tables}
         self._switch, self._engine, self._image = switch, running, Image(switch)
         self._epoch: int | None = None
+        self._unwritten: deque[Iterator[None]] = deque()
+        self.is_loaded = True
+
+    def unload(self) -> None:
+        """To be called before the switch is reprogrammed. Its tables' names then belong to other segments."""
+        self.is_loaded = False
+        self._unwritten.clear()
+
+    def queue(self, writes: Iterator[None]) -> None:
+        self._unwritten.append(writes)
+
+    def write_queued(self) -> Iterator[None]:
+        """Make the writes that are queued by now, with a pause after each. Several callers may take turns."""
+        last = self._unwritten[-1] if self._unwritten else None
+        while last in self._unwritten:
+            try:
+                next(self._unwritten[0])
+            except StopIteration:
+                self._unwritten.popleft()
+            else:
+                yield
 
     def fetch_cells(self, register: str, cells: engine.Cells) -> bool:
         """Give the cells the packets' writes, and say whether there were any."""

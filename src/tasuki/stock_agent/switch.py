@@ -131,7 +131,17 @@ class DrivenSwitch:
         self._actions = {action.preamble.name: action.preamble.id for action in info.actions}
 
     def write(self, kind: p4r.Update.Type.ValueType, rows: Sequence[TableRow]) -> None:
-        """Insert, modify or delete rows, once the frames that were sent before have passed ingress."""
+        """As `try_to_write`, for rows without which no tenant is served."""
+        try:
+            self.try_to_write(kind, rows)
+        except InputError as error:
+            self._give_up(str(error))
+
+    def try_to_write(self, kind: p4r.Update.Type.ValueType, rows: Sequence[TableRow]) -> None:
+        """Insert, modify or delete rows, once the frames that were sent before have passed ingress.
+
+        Raises `InputError` if the switch rejects some. It has then written the others.
+        """
         if not rows:
             return
         self.settle()
@@ -149,9 +159,10 @@ class DrivenSwitch:
         try:
             self._stub.Write(request)
         except grpc.RpcError as error:
-            self._give_up(
-                f"a write failed, so its rows are unknown: {error.details()} {error.trailing_metadata()}"
-            )
+            details = f"{error.details()} {error.trailing_metadata()}"
+            if error.code() != grpc.StatusCode.UNKNOWN:  # P4Runtime's code for errors of single updates.
+                self._give_up(f"a write failed, so its rows are unknown: {details}")
+            raise InputError(f"The stock switch rejected rows of {rows[0][0]}: {details}") from error
 
     # Frames
 

@@ -157,7 +157,7 @@ def _from_containerlab(document: Mapping[str, Any], switches: Collection[str]) -
                 raise InputError("it is not of kind `linux`, and a stock fabric has only BMv2 switches")
             servers[name] = Server(
                 _address(lab.nodes[name], _container(document, name), command),
-                int(_option(r"--device-id[ =]+(\d+)", command) or 0),
+                int(_number("--device-id", r"(\d+)", command) or 0),
                 _option(r"--cpu-port[ =]+(\d+)", command),
             )
         if not command:
@@ -186,9 +186,18 @@ def _option(pattern: str, command: str) -> str | None:
     return next(iter(re.findall(pattern, command)), None)
 
 
+def _number(option: str, form: str, command: str) -> str | None:
+    """Return the number in an option's value, or None if the command does not have the option."""
+    if (value := _option(rf" {option}(?:[ =]+|$)([^\s;&|<>)]*)", command)) is None:
+        return None
+    if found := re.fullmatch(form, value):
+        return found[1]
+    raise InputError(f"`{option} {value}` has no plain number. Write it out, since no variable is expanded")
+
+
 def _address(node: LabNode, container: str, command: str) -> str:
     """A published port works on every host, and a container's own address only on Linux."""
-    port = _option(r"--grpc-server-addr[ =]+\S*:(\d+)", command) or str(_BMV2_PORT)
+    port = _number("--grpc-server-addr", r"\S*:(\d+)", command) or str(_BMV2_PORT)
     published: Iterable[list[str]] = (str(each).removesuffix("/tcp").split(":") for each in node.ports or ())
     for *outside, inside in published:
         if outside and inside == port:

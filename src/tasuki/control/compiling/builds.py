@@ -170,6 +170,8 @@ def compile_version(
     program, _, fitting = found
     if refusal := refusal_on_stock(load_segment(each.program) for each in fitting.segments):
         return refusal
+    if refusal := stock.refusal_of_groups(request.service, program, entries):
+        return refusal
     is_deployed = job.own_build is not None or any(build.source == source for build in job.earlier)
     result = with_omissions(
         fitting, find_omissions(request.program, request.entries), is_deployed=is_deployed
