@@ -1,21 +1,21 @@
 """Runs a merge of entries to its end."""
 
-from tasuki.entries import Catalog, Contents, Schema
+from tasuki.entries import Catalog, Contents, ItemChange, Schema
 from tasuki.entries.edits import EntriesEdit, Merged, Mode
+from tasuki.entries.items import encode
 from tasuki.entries.merging import merge
+from tasuki.entries.written import Recorded
+from tasuki.writes.replaying import finished as finish
 
 
 def merged(latest: Catalog, contents: Contents, edit: EntriesEdit) -> Merged:
-    return finish(merge(latest, contents, edit))
-
-
-def finish(steps):
-    """Take all steps of some work, and return its result."""
-    while True:
-        try:
-            next(steps)
-        except StopIteration as end:
-            return end.value
+    """Merge as if one write had made the `contents` of the base."""
+    changes = {}
+    for space, held in contents.spaces.items():
+        base = latest.base.get(space, {})
+        keys = [key for key in {**base, **held} if held.get(key) != base.get(key)]
+        changes[space] = encode([ItemChange(key, held.get(key), key not in base) for key in keys])
+    return finish(merge(Recorded(1, latest, contents, [changes]), edit))
 
 
 def misfits(contents: Contents, origin: Schema, schema: Schema) -> list[str]:

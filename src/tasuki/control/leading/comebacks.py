@@ -17,14 +17,13 @@ from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.old_deletions import entries_of_schema_7
 from tasuki.control.persistence.store_room import require_room
 from tasuki.entries import Catalog, Contents
-from tasuki.entries.comparing import Differences
-from tasuki.entries.edits import Returned, SetAside
-from tasuki.entries.items import encode
-from tasuki.entries.merging import writes_in
+from tasuki.entries.merging.restoring import restore
+from tasuki.entries.written import Recorded
 from tasuki.errors import InputError
 from tasuki.rollout import Deployment, Submission
+from tasuki.rollout.intent.comebacks import inheritance_of_first
 from tasuki.rollout.model.deletion_records import Remains
-from tasuki.values.digests import digest
+from tasuki.rollout.model.inheritance import Inheritance
 from tasuki.writes import KeptEntries
 from tasuki.writes.replaying import replay
 from tasuki.writes.saved_logs import SavedLog, compacted
@@ -38,6 +37,7 @@ class SavedEntries:
     submission: Submission
     remains: Remains
     known: Deployment | None
+    inheritance: Inheritance
 
     async def put_into(self, outcome: MergeOutcome) -> MergeOutcome:
         """Complete the merge of a version that keeps none of the present entries."""
@@ -48,9 +48,15 @@ class SavedEntries:
         _require_capacity(catalog, contents)
         files = Files(leader, self.known or self.remains.deployment, self._tenant)
         file = await files.given_by(*await leader.blobs.get_with_texts(version.file))
-        written = await in_steps(writes_in(contents, catalog.schema, file))
-        if self.known and written.writes:
-            outcome = _as_the_versions_own(outcome, written)
+        # Only an undo to a version before it needs to know which rows came with it.
+        number = self.known.highest_version + 1 if self.known else 0
+        recorded = Recorded(version.number, catalog, contents, [each.changes for each in saved.records])
+        restored = await in_steps(restore(recorded, file, restored_in=number))
+        saved = saved.with_changes(restored.marks)
+        if self.known:
+            outcome = outcome.with_blob("own_rows", restored.own_rows)
+        if restored.ranks.keys:
+            outcome = outcome.with_blob("ranks", restored.ranks)
 
         if saved.records:
             require_room(leader.term, self._tenant, len(encoded_log), in_the_ledger=True)
@@ -63,12 +69,13 @@ class SavedEntries:
         has_sessions = any(contents.spaces[space] for space in sessions)
         clones = frozenset(space.name for space in sessions if has_sessions)
         kept = KeptEntries(lineage, encoded_catalog, clones)
-        document = replace(outcome.document, kept=kept, restored_presets=version.given_presets)
+        document = replace(outcome.document, kept=kept, saved_inheritance=self._saved_inheritance)
         change = replace(
             outcome.change,
             file=version.file,
             row_texts=tuple(sorted({*outcome.change.row_texts, *version.row_texts})),
-            restored_rows=sum(map(len, written.writes.values())),
+            restored_rows=restored.differing_rows,
+            written_sets=dict.fromkeys(version.written_sets, number),
         )
         return replace(outcome, document=document, change=change)
 
@@ -82,6 +89,14 @@ class SavedEntries:
         return await run(partial(entries_of_schema_7, document.request.name, stored, written), self._tenant)
 
     @property
+    def _saved_inheritance(self) -> Inheritance:
+        """A deployment that exists keeps its own arrays. The presets are restored as for an undo."""
+        arrays = (
+            self.inheritance if self.known else inheritance_of_first(self.remains, self.submission.fresh_id)
+        )
+        return replace(arrays, restored_presets=self.remains.version.given_presets)
+
+    @property
     def _tenant(self) -> str | None:
         return self.submission.caller.tenant
 
@@ -89,18 +104,6 @@ class SavedEntries:
 def _require_capacity(catalog: Catalog, contents: Contents) -> None:
     """Every write has fitted its table, so this refuses only a log that is another catalog's."""
     for space, held in contents.spaces.items():
-        if catalog.schema.can_hold(space) and len(held) > catalog.schema.capacity(space):
+        # A table may have more const entries than its size. A log has sessions for either pipeline.
+        if 0 < max(catalog.schema.capacity(space), len(catalog.base.get(space, ()))) < len(held):
             raise InputError(f"The saved entries do not fit {space}.")
-
-
-def _as_the_versions_own(outcome: MergeOutcome, written: SetAside) -> MergeOutcome:
-    """Record that these rows come with the version, so that an undo takes them out with it."""
-    blobs, schema = dict(outcome.document.blobs), written.schema
-    discarded = blobs.pop(outcome.change.set_aside, None)
-    own = SetAside.decode(discarded) if discarded else SetAside(schema, {})
-    own.from_a_backup = SetAside(schema, written.writes, is_whole=True)
-    own.returned = Returned(schema, {space: list(rows) for space, rows in written.writes.items()})
-    own.writes = {**dict.fromkeys(written.writes, Differences()), **own.writes}
-    blob = encode(own)
-    document = replace(outcome.document, blobs=blobs | {digest(blob): blob})
-    return replace(outcome, document=document, change=replace(outcome.change, set_aside=digest(blob)))

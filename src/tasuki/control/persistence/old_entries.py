@@ -9,6 +9,7 @@ import msgspec
 from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.conversion import Conversion
+from tasuki.control.persistence.old_writes import OldSetAside, differences
 from tasuki.entries import (
     Catalog,
     CheckedUpdate,
@@ -21,7 +22,6 @@ from tasuki.entries import (
 )
 from tasuki.entries.items import ORDER_BITS, encode
 from tasuki.entries.masks import visible_part
-from tasuki.entries.merging import writes_in
 from tasuki.entries.updates import Update, Verb
 from tasuki.errors import InputError, NotFoundError
 from tasuki.forwarding.feeds import FeedRecord
@@ -139,8 +139,8 @@ async def _what_it_had_kept(conversion: Conversion, version: Version) -> str:
     catalog = Catalog.decode(encoded)
     records, _ = msgspec.msgpack.decode(snapshot, type=tuple[list[FeedRecord], int])
     contents = await in_steps(replay(catalog, records))
-    kept = await in_steps(writes_in(contents, catalog.schema, await _given_by(conversion, version.file)))
-    return (await conversion.blobs.put_blobs([encode(kept)]))[0] if kept.writes else ""
+    kept = await in_steps(differences(contents, catalog.schema, await _given_by(conversion, version.file)))
+    return (await conversion.blobs.put_blobs([encode(OldSetAside(catalog.schema, kept))]))[0] if kept else ""
 
 
 async def mend_keys(conversion: Conversion) -> None:
@@ -151,15 +151,18 @@ async def mend_keys(conversion: Conversion) -> None:
         return
     revision = log.revision_after(written.head.revision)
     builds = {release.build.lineage: release.build for release in conversion.state.releases_of(deployment)}
+    mended = {}
     for lineage, build in builds.items():
         catalog = Catalog.decode(await conversion.blobs.get_blob(build.catalog))
         contents = await in_steps(replay(catalog, written.logs[lineage].records))
         record = await asyncio.to_thread(_without_hidden_bits, contents, catalog, revision)
         if record.changes:
             conversion.changes[log.record_key(deployment.id, lineage, revision)] = encode(record)
-            conversion.changes[log.head_key(deployment.id)] = encode(
-                msgspec.structs.replace(written.head, revision=revision)
-            )
+            mended[lineage] = record
+    for lineage, record in mended.items():
+        written.logs[lineage].append(record)
+        written.head = msgspec.structs.replace(written.head, revision=revision)
+        conversion.changes[log.head_key(deployment.id)] = encode(written.head)
 
 
 async def _keeps_entries(conversion: Conversion, version: Version) -> bool:

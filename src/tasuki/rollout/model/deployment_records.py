@@ -4,7 +4,6 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
-from tasuki.entries import Space
 from tasuki.fabric import Reason
 from tasuki.forwarding import Register
 from tasuki.place import (
@@ -29,8 +28,6 @@ from tasuki.split.result import COMPILER_VERSION
 KEPT_VERSIONS = 10
 """Unless a deployment asks for more."""
 
-KeptFiles = Mapping[str, tuple[Space, ...]]
-"""By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
 DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
 """Each register with an enum, and the numbers that two versions give to other members."""
 
@@ -43,7 +40,7 @@ class Version:
     whose traffic had to leave a switch for it.
 
     `file` is the document whose entries the next edit's are compared with: its own, unless a controller made
-    it. `set_aside` names a blob with the writes that it did not keep as writes, for an undo to bring back. A
+    it. `set_aside`, `own_rows` and `ranks` name blobs that an undo needs: see `entries/edits.py`. A
     version that `lacks_its_entries` kept entries that are stored nowhere, and cannot be restored. If an
     earlier version's settings were added to the request, `as_submitted` names the request without them.
     """
@@ -73,14 +70,16 @@ class Version:
     """The blobs that its documents name: see `entries/large_files.py`."""
     given_presets: str | None = None
     """As in its `Build`, for an undo to go back to."""
-    strands_writes: bool = False
-    """Whether it may have no place for some writes to the version that served, or for parts of them."""
-    carries_writes: bool = False
-    """Whether no version since the one that served has replaced the entries."""
     amends: bool = False
     """Whether it only adds a controller's settings to the version before it."""
-    kept_files: KeptFiles = field(default_factory=dict)
-    """Where the rows that it has kept came from. It is emptied once those rows count as written."""
+    own_rows: str = ""
+    ranks: str = ""
+    written_sets: Mapping[str, int] = field(default_factory=dict)
+    """The value sets that are written, each with what a row's mark has as `restored_in`."""
+    amended_sets: tuple[str, ...] = ()
+    """Those of them that a controller has written to this very version, or by making it."""
+    is_passed_over: bool = False
+    """Whether a later version has started from an earlier one, so that it has changed nothing."""
     disputed: DisputedNumbers = ()
     """Between it and the version that served. No cell may be given such a number until it serves."""
     is_rejected: bool = False
@@ -89,10 +88,6 @@ class Version:
     """The last of the forgotten versions just after it of which `forgotten_set_aside` gives an account."""
     forgotten_set_aside: tuple[tuple[int, str], ...] = ()
     """The number and the `set_aside` of each of those versions that had one, which an undo to it needs."""
-    notes_arguments: bool = False
-    """Whether every write to it has left its notes: see `entries/written_arguments.py`."""
-    ranked_by: tuple[str, ...] = ()
-    """If it was passed over, the blobs with the order of its rows and its revived ones, oldest first."""
     guard: GuardRecord | None = None
     is_cosmetic: bool = False
     """Whether its document differs from the last one's only in what no switch gets, such as a comment."""
@@ -103,8 +98,8 @@ class Version:
 
     @property
     def blobs(self) -> set[str]:
-        documents = self.document, self.submitted, self.file, *self.kept_files
-        for_undos = *self.set_aside_by_number.values(), *self.ranked_by, self.given_presets or ""
+        documents = self.document, self.submitted, self.file
+        for_undos = *self.set_aside_by_number.values(), self.own_rows, self.ranks, self.given_presets or ""
         return {*documents, *for_undos, *self.row_texts} - {""}
 
     @property
@@ -116,23 +111,22 @@ class Version:
 
 @dataclass(frozen=True, slots=True)
 class EntriesChange:
-    """What a new version does to the present entries. `file` and `set_aside` are as in a `Version`."""
+    """What a new version does to the present entries. Most fields are as in a `Version`."""
 
     file: str = ""
     set_aside: str = ""
     discarded_rows: int = 0
     restored_rows: int = 0
     row_texts: tuple[str, ...] = ()
-    carries_writes: bool = False
     orphaned_rows: tuple[Reason, ...] = ()
     """One reason for each table, profile, meter or value set that is gone, and had written rows."""
     merged_strings: Mapping[str, Mapping[bytes, int]] | None = None
     """For an edit that merges string types, the strings that it was checked against. They must not change."""
-    kept_files: KeptFiles = field(default_factory=dict)
-    strands_writes: bool = False
     disputed: DisputedNumbers = ()
-    last_ranks: str = ""
-    """If it passes over versions, the blob with the order of the last one's rows."""
+    own_rows: str = ""
+    ranks: str = ""
+    written_sets: Mapping[str, int] = field(default_factory=dict)
+    amended_sets: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
