@@ -5,7 +5,6 @@ import os
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, replace
 from functools import partial
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -13,6 +12,7 @@ from msgspec import structs
 
 from tasuki import p4
 from tasuki.emulator.device import Device
+from tasuki.emulator.loader import parcels
 from tasuki.emulator.process import serving
 from tasuki.entries import Catalog, Contents, Schema, TableEntry, Transaction, Update, Verb
 from tasuki.fabric import Endpoint, Fabric, Port, StockSwitch, Switch, needs_of, pack
@@ -54,8 +54,14 @@ ENTRIES = {
         RouteEntry(Deliver(2), {}, ("only",)),
     ),
 }
-LOADER = SimpleNamespace(run=lambda _, work, *arguments: work(*arguments))
-"""A real loader would fork, which gRPC's threads do not allow."""
+
+
+class LoaderInThisProcess:
+    """A real loader would fork, which gRPC's threads do not allow."""
+
+    def run(self, _segment, work, *arguments):
+        with parcels.pack(work(*arguments)) as parcel:
+            return parcels.unpack(parcel)
 
 
 def program_without_registers(max_size):
@@ -112,7 +118,7 @@ class Pair:
 async def pair_on(switch):
     bell, directory = os.eventfd(0, os.EFD_NONBLOCK), directory_of(tuple(ENTRIES), ())
     directory.nodes["only"] = replace(directory.nodes["only"], vxlan=None)
-    serve = partial(serving, fabric=FABRIC, directory=directory, boot=BOOT, loader=LOADER)
+    serve = partial(serving, fabric=FABRIC, directory=directory, boot=BOOT, loader=LoaderInThisProcess())
     async with serve("only", new_device=partial(AgentDevice, switch, bell)) as agent, serve("rack") as rack:
         yield Pair(agent, rack)
     os.close(bell)
@@ -176,8 +182,8 @@ def test_a_write_that_is_under_way_does_not_go_on_into_the_next_pipeline(switch)
                 number = await pair.install(bank(7, ()))
                 pair.agent.replicas.feed(Feed(0, number, 0, 0, 1, written), answers.append)
                 replica = pair.agent.node.runner(number, 0).replica
-                while not replica.segment.rooms["marks"].rows:
-                    await asyncio.sleep(0)
+                while not replica.segment.rooms["marks"].rows:  # noqa: ASYNC110
+                    await asyncio.sleep(0)  # Each round of the event loop takes one step of the write.
                 # The switch goes down at once, and with the write still under way, if it has no routes.
                 await pair.change(pair.agent, remove_generations=frozenset({number} if is_deleted else ()))
             await until(lambda: len(answers) == 2)

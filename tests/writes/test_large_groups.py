@@ -56,13 +56,15 @@ def one_shot(key, weight=4096):
 
 
 class Leader:
-    def __init__(self, wide_words=0):
+    def __init__(self, wide_words=0, *, is_stock=False):
         self.program, self.schema = selecting(wide_words)
+        self.is_stock = is_stock
         self.contents, self.records, self.steps = Contents(), [], 0
 
     def write(self, *updates):
         """Return the code of each update that is rejected."""
-        transaction, codes = JointTransaction(VersionEntries("", self.schema, 1, self.contents), []), []
+        version = VersionEntries("", self.schema, 1, self.contents, is_stock=self.is_stock)
+        transaction, codes = JointTransaction(version, []), []
 
         def decide():
             for order, update in enumerate(updates):
@@ -183,3 +185,13 @@ def test_a_log_is_compacted_for_the_room_that_its_groups_take_however_small_its_
     assert not log.is_worth_compacting(1)
     log.unlogged_bytes = 100 << 20
     assert log.is_worth_compacting(1)
+
+
+def test_a_stock_switch_takes_groups_of_eight_members_for_each_row_of_its_table():
+    leader = Leader(is_stock=True)
+    assert (
+        leader.write((INSERT, member(1)), (INSERT, group()), *((INSERT, one_shot(n)) for n in range(15)))
+        == []
+    )
+    assert leader.write((INSERT, one_shot(15, 2)), (INSERT, row(16))) == [Code.RESOURCE_EXHAUSTED]
+    assert leader.write((DELETE, one_shot(0)), (INSERT, one_shot(15, 2))) == []

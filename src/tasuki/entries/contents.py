@@ -142,10 +142,14 @@ class Contents:
 
     def groups_bytes(self, schema: Schema) -> int:
         """Return the room that its groups take on switches that run a version."""
-        for space in schema.call_bytes.keys() - self._listed_calls.keys():
+        return sum(self.listed_calls(space) * size for space, size in schema.call_bytes.items())
+
+    def listed_calls(self, space: Space) -> int:
+        """Count the members of a space's groups."""
+        if space not in self._listed_calls:
             values = self.spaces.get(space, {}).values()
             self._listed_calls[space] = sum(items.own_calls_in(space.kind, value) for value in values)
-        return sum(self._listed_calls[space] * size for space, size in schema.call_bytes.items())
+        return self._listed_calls[space]
 
     def free_cell(self, rates: Space, cell_count: int) -> int | None:
         """Return a cell of a direct meter that no row of its rates has, if there is one."""

@@ -2,7 +2,7 @@
 
 A switch keeps a group as a list of calls: each member as often as its weight says, and each padded to the
 table's widest action. Rows that name one group share its list. So a few bytes can ask for gigabytes, and
-files, writes and edits are all held to the two limits here before anything is stored.
+files, writes and edits are all held to the limits here before anything is stored.
 """
 
 from collections.abc import Mapping
@@ -17,6 +17,7 @@ MOST_GROUPS_BYTES = 64 << 20
 """The most bytes of all a deployment's groups."""
 TOO_MANY_GROUPS = f"a deployment's groups may take {MOST_GROUPS_BYTES >> 20} MiB of a switch"
 
+_STOCK_MEMBERS_FOR_A_ROW, _FEWEST_STOCK_MEMBERS = 8, 1 << 14
 _WORD_BITS, _WORD_BYTES = 64, 8
 _LARGEST_NAMES_BYTES = 4 << 20
 """The leader keeps, and lists, each member with the names of its action and parameters."""
@@ -43,6 +44,17 @@ def most_calls(table: p4.TableSignature) -> int:
     names = [len(action) + sum(len(each.name) for each in given) for action, given in table.actions.items()]
     fitting = min(LARGEST_GROUP_BYTES // call_bytes(table), _LARGEST_NAMES_BYTES // max([1, *names]))
     return max(1, min(MOST_CALLS, fitting))
+
+
+def most_stock_members(max_size: int) -> int:
+    """Return how many members a table's groups may have in all on a stock switch, which allots them first."""
+    return max(_STOCK_MEMBERS_FOR_A_ROW * max_size, _FEWEST_STOCK_MEMBERS)
+
+
+def too_many_stock_members(table: str, members: int, max_size: int) -> str | None:
+    if members <= (most := most_stock_members(max_size)):
+        return None
+    return f"groups of {table} would have {members} members in all, and a stock switch has room for {most}"
 
 
 def check_groups(tables: Mapping[str, p4.TableSignature], entries: p4.Entries) -> None:

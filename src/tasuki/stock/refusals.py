@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from graphlib import CycleError, TopologicalSorter
 
 from tasuki import p4
+from tasuki.entries.groups import too_many_stock_members
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.p4.statements import flatten, operands
@@ -11,7 +12,7 @@ from tasuki.stock.arithmetic import MOST_NESTED_GUARDS, guarded
 from tasuki.stock.base import PORT_BITS
 from tasuki.stock.memory import MOST_DIGEST_BITS, WORD_BITS
 from tasuki.stock.slots import record_bits
-from tasuki.stock.tables import is_fixed, most_members
+from tasuki.stock.tables import is_fixed
 
 _FAN_OUTS = {p4.MULTICAST_GROUPS: "multicast", p4.INGRESS_SESSIONS: "clones", p4.EGRESS_SESSIONS: "clones"}
 
@@ -34,16 +35,12 @@ def refusal_of(name: str, service: Service, programs: Iterable[p4.Program]) -> R
 
 
 def refusal_of_groups(service: Service, program: p4.Program, entries: p4.Entries) -> Refusal | None:
-    """Say which table's groups a stock switch has no room for."""
+    """Say which table's groups a stock switch has no room for. Equal groups share theirs."""
     for table in program.tables().values() if service.stock else ():
         groups = {row.calls for row in entries.of(table.name).rows if len(row.calls) > 1}
-        if (members := sum(map(len, groups))) > (most := most_members(table)):
-            message = (
-                f"The different groups of {table.name} have {members} members in all, "
-                f"and a stock switch has room for {most}."
-            )
+        if why := too_many_stock_members(table.name, sum(map(len, groups)), table.max_size):
             remedy = "Give the table a larger size, or more of its rows the same group."
-            return Refusal((Reason("unsupported", message, subjects=(table.name,), remedy=remedy),))
+            return Refusal((Reason("unsupported", f"The {why}.", subjects=(table.name,), remedy=remedy),))
     return None
 
 

@@ -11,6 +11,7 @@ one. A default action is a row that matches everything and is no hit. A group is
 from dataclasses import dataclass
 
 from tasuki import p4
+from tasuki.entries.groups import most_stock_members
 from tasuki.stock import base
 from tasuki.stock.memory import MemoryRegion
 
@@ -22,7 +23,6 @@ ROWS_IN_A_STEP = 100
 REPLICAS = 2
 """A table has room for that many full replicas, as the old and the new version of an edit are."""
 _SPARE_ROWS = 256
-_MEMBERS_FOR_A_ROW, _FEWEST_MEMBERS = 8, 1 << 14
 _PARAMETERS = (
     *(p4.Parameter(name, base.NUMBER_BITS) for name in ("call", "choices", "cell")),
     p4.Parameter("hit", 1),
@@ -42,14 +42,9 @@ def most_rows(table: p4.Table) -> int:
     return 2 * max(table.max_size if table.keys else 0, len(table.const_entries)) + _SPARE_ROWS
 
 
-def most_members(table: p4.Table) -> int:
-    """Return how many members a table's groups may have in all. Equal groups count once."""
-    return max(_MEMBERS_FOR_A_ROW * table.max_size, _FEWEST_MEMBERS) if table.selector else 0
-
-
 def most_calls(table: p4.Table) -> int:
     """Return one replica's room, as `most_rows` does."""
-    return most_rows(table) + 2 * most_members(table)
+    return most_rows(table) + (2 * most_stock_members(table.max_size) if table.selector else 0)
 
 
 @dataclass(frozen=True, slots=True)

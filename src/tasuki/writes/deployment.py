@@ -216,6 +216,7 @@ class DeploymentWrites:
                     self._opened[lineage].contents,
                     number=release.version,
                     serves=(name, lineage) in serving,
+                    is_stock=release.chain.service.stock,
                 )
                 versions.setdefault((name, lineage), version)
             self._versions = list(versions.values())

@@ -22,7 +22,7 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
 from tasuki.entries.following import Follower
-from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
+from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS, too_many_stock_members
 from tasuki.entries.items import (
     SESSION_SPACES,
     ItemChange,
@@ -79,6 +79,18 @@ class VersionEntries:
     """An older version does without an argument that it has no parameter for. A coming one would lose it."""
     number: int = 0
     serves: bool = False
+    is_stock: bool = False
+
+    def why_groups_overfill_a_stock_switch(self) -> str | None:
+        for name, table in self.schema.tables.items():
+            if table.has_selector:
+                profiles = (profile for profile, each in self.schema.profiles.items() if name in each.tables)
+                spaces = Space(ItemKind.ROW, name), *(Space(ItemKind.GROUP, each) for each in profiles)
+                if why := too_many_stock_members(
+                    name, sum(map(self.contents.listed_calls, spaces)), table.max_size
+                ):
+                    return f"the {why}"
+        return None
 
 
 class JointTransaction:
@@ -247,13 +259,17 @@ class JointTransaction:
 
     def _weigh(self, steps: Sequence[_Step]) -> Rejection | None:
         """Count what some steps have written. Reject them if the write, or the groups, are then too large."""
-        has_grown = False
+        has_grown = has_groups = False
         for space, key, old, value in steps:
             self.size_bytes += len(key)
             if value is not None:
                 self._work_bytes += len(value)
                 calls = self._count(space, value, 1)
                 has_grown |= calls > 0 and (old is None or calls > own_calls_in(space.kind, old))
+                has_groups |= calls > 0
+        for version in (self._latest, *self._others) if has_groups and self._latest.is_stock else ():
+            if why := version.why_groups_overfill_a_stock_switch():
+                return Rejection(Code.RESOURCE_EXHAUSTED, why)
         for version in (self._latest, *self._others) if has_grown else ():
             if version.contents.groups_bytes(version.schema) > MOST_GROUPS_BYTES:
                 return Rejection(Code.RESOURCE_EXHAUSTED, TOO_MANY_GROUPS)
