@@ -18,7 +18,7 @@ def merged(latest: Catalog, contents: Contents, edit: EntriesEdit) -> Merged:
     return finish(merge(Recorded(1, latest, contents, [changes]), edit))
 
 
-def misfits(contents: Contents, origin: Schema, schema: Schema) -> list[str]:
+def misfits(contents: Contents, origin: Schema, schema: Schema, *, is_stock: bool = False) -> list[str]:
     """Name the written rows that cannot follow an edit, where no file has any rows."""
     latest, given = Catalog(origin, {}), Catalog(schema, {})
-    return merged(latest, contents, EntriesEdit(Mode.MERGE, given, given, latest)).misfits
+    return merged(latest, contents, EntriesEdit(Mode.MERGE, given, given, latest, is_stock=is_stock)).misfits

@@ -29,12 +29,12 @@ ROWS = Space(ItemKind.ROW, "table")
 INSERT, MODIFY, DELETE = Verb.INSERT, Verb.MODIFY, Verb.DELETE
 
 
-def selecting(wide_words=0):
+def selecting(wide_words=0, max_size=8192):
     """Its one table has a selector, and an action of so many words beside the one that is used."""
     answer = p4.Action("answer", (p4.Parameter("n", 32),), (p4.Assign(samples.OUT, p4.Param(0)),))
     wide = p4.Action("wide", tuple(p4.Parameter(f"p{n}", 64) for n in range(wide_words)))
     key, selector = p4.Key("a", samples.A, "exact"), p4.Calculation("crc16", (samples.B,))
-    table = p4.Table("table", (key,), (answer, wide), None, None, max_size=8192, selector=selector)
+    table = p4.Table("table", (key,), (answer, wide), None, None, max_size=max_size, selector=selector)
     program = samples.program([table])
     return program, Schema.of(program, [p4.ActionProfile("ecmp", ("table",), 1024, True)])
 
@@ -195,3 +195,12 @@ def test_a_stock_switch_takes_groups_of_eight_members_for_each_row_of_its_table(
     )
     assert leader.write((INSERT, one_shot(15, 2)), (INSERT, row(16))) == [Code.RESOURCE_EXHAUSTED]
     assert leader.write((DELETE, one_shot(0)), (INSERT, one_shot(15, 2))) == []
+
+
+def test_an_edit_cannot_keep_more_written_groups_than_a_stock_switch_has_room_for():
+    leader, (_, smaller) = Leader(is_stock=True), selecting(max_size=256)
+    assert not leader.write(*((INSERT, one_shot(n)) for n in range(5)))
+    assert not misfits(leader.contents, leader.schema, leader.schema, is_stock=True)
+    assert not misfits(leader.contents, leader.schema, smaller)
+    (found,) = misfits(leader.contents, leader.schema, smaller, is_stock=True)
+    assert "20480 members in all" in found

@@ -142,10 +142,18 @@ class Contents:
 
     def groups_bytes(self, schema: Schema) -> int:
         """Return the room that its groups take on switches that run a version."""
-        return sum(self.listed_calls(space) * size for space, size in schema.call_bytes.items())
+        return sum(self._calls_in(space) * size for space, size in schema.call_bytes.items())
 
-    def listed_calls(self, space: Space) -> int:
-        """Count the members of a space's groups."""
+    def members_by_table(self, schema: Schema) -> dict[str, int]:
+        """Count the members of the groups that each table with a selector has, or may name."""
+        members = {}
+        for name in (name for name, table in schema.tables.items() if table.has_selector):
+            members[name] = self._calls_in(Space(ItemKind.ROW, name))
+            if profile := schema.profile_by_table.get(name):
+                members[name] += self._calls_in(Space(ItemKind.GROUP, profile.name))
+        return members
+
+    def _calls_in(self, space: Space) -> int:
         if space not in self._listed_calls:
             values = self.spaces.get(space, {}).values()
             self._listed_calls[space] = sum(items.own_calls_in(space.kind, value) for value in values)

@@ -145,6 +145,8 @@ class EntriesEdit:
     last_ranks: Ranks | None = None
     held_files: Mapping[int, Catalog] = field(default_factory=dict)
     """By their numbers, the files of the kept versions that have been written to, and have never served."""
+    is_stock: bool = False
+    """Whether the new version is for stock switches."""
 
 
 @dataclass(slots=True)

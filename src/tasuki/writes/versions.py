@@ -81,17 +81,6 @@ class VersionEntries:
     serves: bool = False
     is_stock: bool = False
 
-    def why_groups_overfill_a_stock_switch(self) -> str | None:
-        for name, table in self.schema.tables.items():
-            if table.has_selector:
-                profiles = (profile for profile, each in self.schema.profiles.items() if name in each.tables)
-                spaces = Space(ItemKind.ROW, name), *(Space(ItemKind.GROUP, each) for each in profiles)
-                if why := too_many_stock_members(
-                    name, sum(map(self.contents.listed_calls, spaces)), table.max_size
-                ):
-                    return f"the {why}"
-        return None
-
 
 class JointTransaction:
     """Validates each update against the latest version's entries, and then applies it to the other versions'.
@@ -268,8 +257,9 @@ class JointTransaction:
                 has_grown |= calls > 0 and (old is None or calls > own_calls_in(space.kind, old))
                 has_groups |= calls > 0
         for version in (self._latest, *self._others) if has_groups and self._latest.is_stock else ():
-            if why := version.why_groups_overfill_a_stock_switch():
-                return Rejection(Code.RESOURCE_EXHAUSTED, why)
+            for name, members in version.contents.members_by_table(version.schema).items():
+                if why := too_many_stock_members(name, members, version.schema.tables[name].max_size):
+                    return Rejection(Code.RESOURCE_EXHAUSTED, f"the {why}")
         for version in (self._latest, *self._others) if has_grown else ():
             if version.contents.groups_bytes(version.schema) > MOST_GROUPS_BYTES:
                 return Rejection(Code.RESOURCE_EXHAUSTED, TOO_MANY_GROUPS)

@@ -447,6 +447,7 @@ class Merging:
             undo,
             await self._ranks_of(origin),
             {number: files[each] for number, each in held.items()},
+            is_stock=document.request.service.stock,
         )
 
     async def _files_written_over(self) -> dict[int, str]:

@@ -1,8 +1,8 @@
 """Merges each space of a deployment in the cheapest way that is right for it."""
 
-from tasuki.entries.contents import MOST_BYTES
+from tasuki.entries.contents import MOST_BYTES, Contents
 from tasuki.entries.edits import EntriesEdit, Merged
-from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
+from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS, too_many_stock_members
 from tasuki.entries.items import Space
 from tasuki.entries.merging import shortcuts
 from tasuki.entries.merging.job import MergeTask
@@ -38,6 +38,13 @@ def _require_room(job: MergeTask) -> None:
         wanted = result.groups_bytes(job.schema)
         if wanted > max(MOST_GROUPS_BYTES, job.contents.groups_bytes(job.origin)):
             job.note_misfit(f"its groups, which would take {wanted >> 20} MiB: {TOO_MANY_GROUPS}")
+    if job.edit.is_stock:  # The compiler checks a file's own groups, of which equal ones count once.
+        groups = {space: job.base.get(space, {}) for space in job.schema.call_bytes}
+        in_the_file = Contents(groups).members_by_table(job.schema)
+        for name, members in result.members_by_table(job.schema).items():
+            why = too_many_stock_members(name, members, job.schema.tables[name].max_size)
+            if why and members > in_the_file[name]:
+                job.note_misfit(f"its written groups: the {why}")
     if rewritten and (size_bytes := sum(map(size_bytes_of, result.spaces.values()))) > MOST_BYTES:
         why = f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
         job.note_misfit(f"its entries, which would take {size_bytes >> 20} MiB: {why}")
