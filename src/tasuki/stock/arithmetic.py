@@ -16,7 +16,7 @@ MOST_NESTED_GUARDS = 3
 _SHIFT_BITS = MAX_VALUE_BITS.bit_length()
 
 
-class Guarded(NamedTuple):
+class GuardedExpression(NamedTuple):
     """`depth` says how deeply the guards of its divisions are nested."""
 
     expression: p4.Expression
@@ -24,26 +24,26 @@ class Guarded(NamedTuple):
     depth: int = 0
 
 
-def guarded(expression: p4.Expression, segment: p4.Program) -> Guarded:
+def guarded(expression: p4.Expression, segment: p4.Program) -> GuardedExpression:
     match expression:
         case p4.Const(value):
-            return Guarded(expression, value < 0)
+            return GuardedExpression(expression, value < 0)
         case p4.Field():
-            return Guarded(expression, segment.type_of(expression).signed)
+            return GuardedExpression(expression, segment.type_of(expression).signed)
         case p4.Op(operator, given):
             parts = [guarded(each, segment) for each in given]
         case _:
-            return Guarded(expression, may_be_negative=True)
+            return GuardedExpression(expression, may_be_negative=True)
     operands, depth = [each.expression for each in parts], max(each.depth for each in parts)
     signs, last = [each.may_be_negative for each in parts], operands[-1]
     if operator in ("/", "%") and (any(signs) or not (isinstance(last, p4.Const) and last.value)):
         # Only the dividend of a signed division is repeated, so a chain such as a / b / c does not grow.
         depth = max(parts[0].depth + any(signs), parts[1].depth + 1)
-        return Guarded(_divided(operator, *parts), any(signs), depth)
+        return GuardedExpression(_divided(operator, *parts), any(signs), depth)
     if operator in ("<<", ">>") and not (isinstance(last, p4.Const) and 0 <= last.value <= MAX_VALUE_BITS):
         operands[-1] = p4.op("usat_cast", last, _SHIFT_BITS)
     operation = p4.Op(operator, tuple(operands))
-    return Guarded(operation, _may_be_negative(operation, signs), depth)
+    return GuardedExpression(operation, _may_be_negative(operation, signs), depth)
 
 
 def _may_be_negative(operation: p4.Op, signs: list[bool]) -> bool:
@@ -54,7 +54,7 @@ def _may_be_negative(operation: p4.Op, signs: list[bool]) -> bool:
     return operation.operator in ("-", "~", "two_comp_mod", "sat_cast") or any(signs)
 
 
-def _divided(operator: p4.Operator, dividend: Guarded, divisor: Guarded) -> p4.Op:
+def _divided(operator: p4.Operator, dividend: GuardedExpression, divisor: GuardedExpression) -> p4.Op:
     """A quotient is rounded down, and a division by zero gives 0."""
     a, b = dividend.expression, divisor.expression
     result = p4.op(operator, a, b)
