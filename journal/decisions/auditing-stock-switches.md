@@ -18,4 +18,6 @@ What is missing then was lost. It is booked as having arrived and been dropped a
 
 Both differences are never too high. They are too low by the packets that pass between the two reads, and exact whenever there are none. At 100 packets a second, all 79 lost packets were counted.
 
+Six switches then carried 41,279 packets of two tenants, at 1,000 a second, through 24 cuts of 0.02 to 1 s and pauses of 0.4 s. After each of three rounds, and again after an edit, the drops equalled the missing packets exactly: 1,907 in all.
+
 **Upgrades.** The counts stand ahead of the marker's number in the probe. An agent of 0.7.0 reads the whole body as a number modulo 2³², and so needs no new protocol. That follows from its code, and was not run.

@@ -134,3 +134,13 @@ def test_lengths_ports_exits_drops_and_checksums_are_each_tenants_own(switch):
     always_wrong = replace(checksum, target=samples.SCRATCH, update=False)
     checking = replace(plain, checksums=(checksum, always_wrong))
     assert_as_unsplit(switch, [whole(plain, *frames), whole(checking, *frames)])
+
+
+def test_a_const_entry_with_an_empty_range_is_left_out(switch):
+    """P4Runtime rejects such a row. The default can be written, so the rows go by P4Runtime."""
+    mark = p4.Action("mark", (p4.Parameter("value", 16),), (p4.Assign(samples.OUT, p4.Param(0)),))
+    rows = tuple(
+        p4.Entry((each,), (p4.Call("mark", (each.low,)),)) for each in (p4.Range(5, 3), p4.Range(2, 9))
+    )
+    table = p4.Table("t", (p4.Key("a", samples.A, "range"),), (mark,), None, None, const_entries=rows)
+    assert_as_unsplit(switch, [whole(samples.program([table], []), *(samples.frame(a=a) for a in (0, 4)))])

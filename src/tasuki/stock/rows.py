@@ -122,6 +122,8 @@ class TableRows:
         source = self._table.source
         changes: dict[RowKey, StockRow | None] = {None: StockRow((held.default,))} if held.default else {}
         for place, entry in enumerate(source.const_entries or held.rows):
+            if any(isinstance(part, p4.Range) and part.low > part.high for part in entry.match):
+                continue  # It matches nothing, and P4Runtime would reject it.
             cell = (
                 p4.state_id(entry.match, entry.priority, source.key_changes) if self._table.counts else None
             )
