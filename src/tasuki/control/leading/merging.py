@@ -450,6 +450,7 @@ class Merging:
             undo,
             await self._ranks_of(origin),
             {number: files[each] for number, each in held.items()},
+            is_stock=document.request.service.stock,
         )
 
     async def _held_files(self) -> HeldFiles:
