@@ -47,6 +47,7 @@ just after `tasuki apply` brings no file, so it would have taken the applied row
 | histories in memory | The last file's const entries counted as rows that the next file had changed. A row that was modified behind a pause took its rank from the held file. |
 | histories on a cluster | A session could not be undeleted if only one pipeline had a table for it. |
 | the ledger of the promise check | After ten held versions, the file that a write was made over was forgotten. Later versions now name up to 100 such files. |
+| an earlier test | An edit that waits for room is tried on a draft in which its predecessor has gone live. That looked like a changed inheritance, and the edit failed. |
 | reading | Rows that came and went behind a pause each left a note for good. |
 
 On 0.7.0, 3 of 33 short histories on a cluster differed from the new model.
@@ -68,6 +69,6 @@ A million rows written to an exact table, through the command and HTTP, on SQLit
 
 Not measured:
 
-- An edit begins again if the version before it flips meanwhile. Before, it did only if that changed an array.
+- An edit begins again if the version before it flips meanwhile, unless nothing is written and no row has state. Before, it did only if the flip changed an array.
 - A write behind a pause or during a rollout takes one more item in the serving log, until the flip.
 - `keep_entries: true` with another file, and a restore onto a deployment that exists, store a mark and a copy of each row that they write.

@@ -138,6 +138,9 @@ class Merging:
 
         discarded_rows = sum(outcome.discarded.values())
         change = replace(outcome.change, discarded_rows=discarded_rows, orphaned_rows=orphans + lost.reasons)
+        change = replace(
+            change, depends_on_its_origin=not (is_plain and self._has_nothing_to_inherit(document))
+        )
         change = await self._with_strings_compared(change, outcome.document)
         return await self._ready_to_split(replace(outcome, change=change))
 
@@ -174,6 +177,16 @@ class Merging:
         if not (self.dry or is_plain or mode is Mode.REPLACE):
             entries.release_writes(self.known)
         return is_plain
+
+    def _has_nothing_to_inherit(self, document: EditDocument) -> bool:
+        """Say whether the origin and the latest version are both just their files, and rows have no state."""
+        entries, request = self.leader.entries, document.request
+        for version in map(self._version, {self._origin, self.known.version}):
+            is_written = version.written_sets or not entries.has_only_its_file(self.known, version.number)
+            has_row_state = entries.release_to_edit(self.known, version.number).build.has_row_state
+            if is_written or has_row_state or version.document != version.file:
+                return False
+        return not (request.has_row_state or request.has_strings or self.submission.restores)
 
     def _with_settings(self, outcome: MergeOutcome, settings: KeptSettings) -> MergeOutcome:
         lost = (meaning_lost("The members of value set", *each) for each in settings.lost.items())

@@ -100,7 +100,10 @@ class Admission:
         merged = yield from self._merge(submission, basis)
         if not isinstance(merged, Submission):
             return merged
-        submission = replace(merged, inheritance=basis.inheritance if known else None)
+        origin = basis.inheritance.entries_of if merged.entries.depends_on_its_origin else 0
+        submission = replace(
+            merged, inheritance=replace(basis.inheritance, entries_of=origin) if known else None
+        )
         edit = submission.as_edit(self._now())
         if known and edit.deployment != known.id:
             raise ConflictError(f"{name} was deleted during this edit.")

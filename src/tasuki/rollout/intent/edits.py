@@ -30,6 +30,7 @@ from tasuki.rollout.model.history import forget_versions, pass_over
 from tasuki.rollout.model.inheritance import (
     Inheritance,
     InheritanceChangedError,
+    as_of,
     require_inheritance,
 )
 from tasuki.rollout.model.obstacles import Obstacle
@@ -100,7 +101,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
     if not edit.tenant and (owner := tenant_of(state, edit.name)):
         raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
-    require_inheritance(state, edit.name, edit.restores, edit.inheritance)
+    if not given.is_at_rest_by_supposition:
+        require_inheritance(state, edit.name, edit.restores, edit.inheritance)
     if edit.entries.merged_strings not in (None, state.strings.get(edit.deployment, {})):
         raise InheritanceChangedError(f"{edit.name} got new strings during this edit. Send it again.")
     check_ports(situation, edit.deployment, build.chain.service)
@@ -125,8 +127,19 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     _remember(
         situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
     )
-    if edit.inheritance and edit.inheritance.entries_of < deployment.version:
-        situation = replace(situation, state=(state := _pass_over(situation, edit, edit.inheritance)))
+    if (
+        edit.inheritance
+        and (inherited := as_of(given.state, known, edit.restores, edit.inheritance)).entries_of
+        < deployment.version
+    ):
+        situation = replace(
+            situation,
+            state=(
+                state := _pass_over(
+                    situation, edit, replace(edit.inheritance, entries_of=inherited.entries_of)
+                )
+            ),
+        )
     return (
         pause(situation, edit.name, edit.author, paused=True, by_an_edit=True)
         if edit.pauses and not deployment.paused

@@ -132,6 +132,8 @@ class EntriesChange:
     written_sets: Mapping[str, int] = field(default_factory=dict)
     amended_sets: tuple[str, ...] = ()
     held_files: HeldFiles = field(default_factory=dict)
+    depends_on_its_origin: bool = False
+    """Whether it must be worked out again if the latest version flips before it is acknowledged."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -38,7 +38,7 @@ class Inheritance:
     restored_presets: str | None = None
     """For an undo, the `given_presets` of the version that it restores. See also `amends`."""
     entries_of: int = 0
-    """The version whose entries, settings and key changes it starts from."""
+    """The version whose entries, settings and key changes it starts from, or 0 if any would give the same."""
     amends: bool = False
     """Whether it only adds settings to the latest version, whose presets are then the `restored_presets`."""
     has_a_file: bool = True
@@ -108,15 +108,20 @@ def inheritance_of_next(
     )
 
 
+def as_of(
+    state: State, deployment: Deployment | None, restores: int | None, earlier: Inheritance
+) -> Inheritance:
+    """Return what the edit that had an `earlier` inheritance would take over now."""
+    return inheritance_of_next(
+        state, deployment, restores, amends=earlier.amends, has_a_file=earlier.has_a_file
+    )
+
+
 def require_inheritance(state: State, name: str, restores: int | None, expected: Inheritance | None) -> None:
     """Raise unless a deployment's next version would still get the inheritance that its edit expects."""
     deployment = state.named(name)
     if expected is None or deployment is None:
         return
-    if (
-        inheritance_of_next(
-            state, deployment, restores, amends=expected.amends, has_a_file=expected.has_a_file
-        )
-        != expected
-    ):
+    present = as_of(state, deployment, restores, expected)
+    if replace(present, entries_of=expected.entries_of and present.entries_of) != expected:
         raise InheritanceChangedError(f"The rollout of {name} went on during this edit. Send it again.")

@@ -103,7 +103,7 @@ def is_link_room_wanted(situation: Situation, *, besides: str) -> bool:
 
 def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
     """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
-    situation = given.draft()
+    situation = replace(given.draft(), is_at_rest_by_supposition=True)
     if returning := just_failed(given):
         down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
         situation = replace(situation, observed=replace(given.observed, down=down, pipelines=TableToken()))

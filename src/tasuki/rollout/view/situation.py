@@ -52,6 +52,8 @@ class Situation:
     """The only deployments that this step of the planner looks at, or None for all."""
     counted: Counted = field(default_factory=Counted)
     """Only for showing counts."""
+    is_at_rest_by_supposition: bool = False
+    """Whether it is a draft in which every rollout is taken to have ended, and which is never stored."""
 
     @property
     def fabric(self) -> Fabric:
