@@ -292,8 +292,8 @@ def test_a_file_that_replaces_is_sent_again_once_an_undo_has_brought_rows_back(n
     version = client.apply(switch.name, replacing).version
     assert client.version_that_is(switch.name, replacing).number == version
     write(switch, insert=[route(1)])
-    client.apply(switch.name, replacing)
-    assert client.restore(switch.name, version).restored_rows == 1
+    client.wait_until_live(switch.name, client.apply(switch.name, replacing).version)
+    assert undo(switch, version).restored_rows == 1
     assert client.version_that_is(switch.name, replacing) is None
     assert client.apply(switch.name, replacing).discarded_rows == 1
     assert client.version_that_is(switch.name, replacing)

@@ -6,8 +6,8 @@ does a write of what the file has. Nothing is inferred from a difference to a fi
 Two kinds of note add what the items cannot show. A note is an item of the same log, so it is durable with
 its write and compacted like any other. No switch is sent one. A write removes its row's earlier notes.
 
-- A `Mark` is for a row that an edit, and no client, has last dealt with. An edit that puts a deletion over a
-  row of its new file always leaves one.
+- A `RowMark` is for a row that an edit, and no client, has last dealt with. An edit that puts a deletion over
+  a row of its new file always leaves one.
 - An `Original` is for a write to a version that does not serve yet. Every edit starts from the version that
   serves, whose copy of the row may lack arguments, or may not exist.
 """
@@ -34,7 +34,7 @@ SCHEMAS = Space(ItemKind.NOTE, "schemas")
 _MARKS, _ORIGINALS = "marks", "originals"
 
 
-class Mark(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class RowMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What is known of a row besides its item. The defaults describe a row that a client has written."""
 
     is_written: bool = True
@@ -45,7 +45,7 @@ class Mark(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The version that has brought the row from a backup, or back over one. An undo of that takes it out."""
 
 
-WRITTEN, UNWRITTEN = Mark(), Mark(is_written=False)
+WRITTEN, UNWRITTEN = RowMark(), RowMark(is_written=False)
 
 
 class Original(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -68,7 +68,7 @@ class WrittenRows(msgspec.Struct, omit_defaults=True):
 
     schema: Schema
     writes: dict[Space, Writes] = {}
-    marks: dict[Space, dict[bytes, Mark]] = {}
+    marks: dict[Space, dict[bytes, RowMark]] = {}
     """Those of the `writes` that have any."""
     untrimmed: dict[Space, Rows] = {}
     """Rows with the rates and arguments that they have since lost. Each counts only until a later write."""
@@ -89,7 +89,7 @@ class WrittenRows(msgspec.Struct, omit_defaults=True):
     def touches(self, space: Space) -> bool:
         return space in self.writes or space in self.untrimmed
 
-    def add(self, space: Space, key: bytes, row: Row | None, mark: Mark) -> None:
+    def add(self, space: Space, key: bytes, row: Row | None, mark: RowMark) -> None:
         self.writes.setdefault(space, {})[key] = row
         if mark != WRITTEN:
             self.marks.setdefault(space, {})[key] = mark
@@ -123,7 +123,7 @@ def are_originals(space: Space) -> bool:
     return space.kind is ItemKind.NOTE and space.name.startswith(f"{_ORIGINALS} ")
 
 
-def note_of(fact: Mark | Original | Schema) -> bytes:
+def note_of(fact: RowMark | Original | Schema) -> bytes:
     """Return the value of the item that holds a fact."""
     encoded = fact.encoded if isinstance(fact, Schema) else items.encode(fact)
     return items.value_of(0, items.encode_body(Body((), (), encoded)))
@@ -134,8 +134,8 @@ def _fact_in(note: bytes) -> bytes:
 
 
 @lru_cache(maxsize=256)
-def _mark_in(note: bytes) -> Mark:
-    return msgspec.msgpack.decode(_fact_in(note), type=Mark)
+def _mark_in(note: bytes) -> RowMark:
+    return msgspec.msgpack.decode(_fact_in(note), type=RowMark)
 
 
 def original_in(note: bytes) -> Original:
@@ -173,7 +173,7 @@ class Recorded:
                     yield
         return keys
 
-    def marks(self, space: Space) -> Steps[dict[bytes, Mark]]:
+    def marks(self, space: Space) -> Steps[dict[bytes, RowMark]]:
         marks, step = {}, items.WorkSlice(10 * ITEMS_IN_A_STEP)
         for key, note in self.contents.spaces.get(marks_of(space), {}).items():
             marks[key] = _mark_in(note)
@@ -181,7 +181,7 @@ class Recorded:
                 yield
         return marks
 
-    def written_keys(self, space: Space) -> Steps[dict[bytes, Mark]]:
+    def written_keys(self, space: Space) -> Steps[dict[bytes, RowMark]]:
         """Return the key of each written row, with its mark."""
         written = dict.fromkeys((yield from self.logged_keys(space)), WRITTEN)
         for key, mark in (yield from self.marks(space)).items():

@@ -25,9 +25,9 @@ from tasuki.entries.rows import Row, Steps, are_alike, rates_table, row_in, rows
 from tasuki.entries.written import (
     SCHEMAS,
     WRITTEN,
-    Mark,
     Original,
     Recorded,
+    RowMark,
     Writes,
     WrittenRows,
     key_without_a_place,
@@ -187,7 +187,7 @@ def _marks(sharing: list[tuple[Recorded, Catalog]], history: "_History") -> Step
         holders = [each for each in sharing if each[0].catalog.schema.can_hold(space)]
         if not history.touches(space) and all(_log_has_only_writes(*each, space) for each in holders):
             continue
-        written = dict[bytes, Mark]()
+        written = dict[bytes, RowMark]()
         for recorded, file in holders:
             schema = recorded.catalog.schema
             rows = yield from _differences_in(recorded.contents, schema, file, space)
@@ -296,9 +296,9 @@ class _History:
         )
         return is_restored or any(rows.touches(space) for each in self._untrimmed.values() for rows in each)
 
-    def marks_for(self, schema: Schema, space: Space, rows: Writes, version: int) -> dict[bytes, Mark]:
+    def marks_for(self, schema: Schema, space: Space, rows: Writes, version: int) -> dict[bytes, RowMark]:
         """Mark those of a version's writes that are still as an earlier one has trimmed or restored them."""
-        marks = dict[bytes, Mark]()
+        marks = dict[bytes, RowMark]()
 
         def copies_of(origin: Schema, earlier: Mapping[bytes, Row | None]) -> Iterator[bytes]:
             follower = Follower(origin, schema, drops_arguments=True)
@@ -312,7 +312,7 @@ class _History:
         for number in (each for each in self._old if each <= version):
             if backup := self._old[number].from_a_backup:
                 marks |= dict.fromkeys(
-                    copies_of(backup.schema, backup.writes.get(space, {})), Mark(restored_in=number)
+                    copies_of(backup.schema, backup.writes.get(space, {})), RowMark(restored_in=number)
                 )
             for each in self._untrimmed[number]:
                 for key in copies_of(each.schema, each.untrimmed.get(space, {})):

@@ -16,17 +16,17 @@ from tasuki.entries.merging.job import MergeTask
 from tasuki.entries.rows import Row, Rows, are_alike
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import Rejection
-from tasuki.entries.written import WRITTEN, Mark
+from tasuki.entries.written import WRITTEN, RowMark
 from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
-class Write(msgspec.Struct, frozen=True, gc=False):
+class RecordedWrite(msgspec.Struct, frozen=True, gc=False):
     """A write in the shape that its `follower` starts from. None stands for a deletion."""
 
     follower: Follower
     key: bytes
     row: Row | None
-    mark: Mark = WRITTEN
+    mark: RowMark = WRITTEN
     held_version: int = 0
     """The version that it was made to, if that has never served."""
     key_in_origin: bytes | None = None
@@ -80,7 +80,7 @@ class RowConversion:
             body = resolved
         return row if body is row.body else replace(row, body=body)
 
-    def row_beneath(self, write: Write, earlier: EarlierFile) -> Row | None:
+    def row_beneath(self, write: RecordedWrite, earlier: EarlierFile) -> Row | None:
         """Return the row that an earlier file has where a write is. Only rates lie on a const entry."""
         is_writable = earlier.schema.is_writable(self.space)
         if earlier.rows and is_writable == write.follower.origin.is_writable(self.space):
@@ -89,7 +89,7 @@ class RowConversion:
                 return earlier.rows.get(follower.key(self.space, write.key, earlier.rows))
         return None
 
-    def file_has_changed(self, write: Write, earlier: EarlierFile) -> bool:
+    def file_has_changed(self, write: RecordedWrite, earlier: EarlierFile) -> bool:
         """Say whether the new file has another row than an earlier one, where a write is."""
         space, before = self.space, self.row_beneath(write, earlier)
         try:
@@ -101,7 +101,7 @@ class RowConversion:
             return before is not None
         return not are_alike(converted, self.file.get(new_key))
 
-    def has_again(self, write: Write, rows: Container[bytes]) -> bool:
+    def has_again(self, write: RecordedWrite, rows: Container[bytes]) -> bool:
         """Say whether the new version has a row whose deletion could not follow.
 
         Its keys may have other masks, or other names.

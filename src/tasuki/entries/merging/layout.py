@@ -19,7 +19,7 @@ from tasuki.entries.rows import (
     item_spaces,
     items_for,
 )
-from tasuki.entries.written import UNWRITTEN, WRITTEN, Mark, marks_of, note_of
+from tasuki.entries.written import UNWRITTEN, WRITTEN, RowMark, marks_of, note_of
 from tasuki.p4.key_conversion import CannotFollowError
 
 
@@ -61,7 +61,7 @@ def leave_out(job: MergeTask, space: Space) -> None:
 
 
 def cut_off(
-    job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, Mark], hidden: Container[bytes]
+    job: MergeTask, space: Space, rows: Rows, written: Mapping[bytes, RowMark], hidden: Container[bytes]
 ) -> Steps[None]:
     """Start a space from the new version's own document, with the changes that a new log begins with."""
     given, own, merged, logged = job.edit.given.base, item_spaces(job.schema, space), job.merged, set[bytes]()
@@ -97,7 +97,7 @@ def _changes(job: MergeTask, base: Items, held: Items) -> Steps[list[ItemChange]
 
 
 def correct_marks(
-    job: MergeTask, space: Space, written: Mapping[bytes, Mark], hidden: Container[bytes]
+    job: MergeTask, space: Space, written: Mapping[bytes, RowMark], hidden: Container[bytes]
 ) -> Steps[None]:
     """Record which rows are `written`, in a space that keeps its log."""
     logged, before = (yield from job.recorded.logged_keys(space)), (yield from job.recorded.marks(space))
@@ -106,13 +106,13 @@ def correct_marks(
 
 
 def changes_of_marks(
-    written: Mapping[bytes, Mark],
+    written: Mapping[bytes, RowMark],
     logged: Set[bytes],
-    before: Mapping[bytes, Mark],
+    before: Mapping[bytes, RowMark],
     hidden: Container[bytes] = (),
 ) -> Steps[list[ItemChange]]:
     """Give a mark to each row of which the log alone would say something else, and to the `hidden` ones."""
-    changes, notes, step = [], dict[Mark, bytes](), WorkSlice(10 * ITEMS_IN_A_STEP)
+    changes, notes, step = [], dict[RowMark, bytes](), WorkSlice(10 * ITEMS_IN_A_STEP)
     for key in {**written, **before, **dict.fromkeys(sorted(logged - written.keys()))}:
         if step.is_full_after(None):
             yield

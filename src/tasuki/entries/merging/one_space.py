@@ -12,17 +12,17 @@ from tasuki.entries.edits import Mode, Successors, Undo
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
 from tasuki.entries.merging import layout, ranking, shortcuts
-from tasuki.entries.merging.conversion import EarlierFile, RowConversion, Write
+from tasuki.entries.merging.conversion import EarlierFile, RecordedWrite, RowConversion
 from tasuki.entries.merging.job import MOST_MISFITS_NAMED, MergeTask
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, rates_table, rows_in
-from tasuki.entries.written import WRITTEN, HeldWrite, Mark
+from tasuki.entries.written import WRITTEN, HeldWrite, RowMark
 from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
 class _Staying(msgspec.Struct, gc=False):
     """A write that the new version is to have, and its `row` there."""
 
-    write: Write
+    write: RecordedWrite
     row: Row | None
     age: int = 0
     """0 for a write of the origin. One that comes back has more, the earlier it was discarded."""
@@ -38,8 +38,8 @@ class SpaceMerge:
         self._is_gone = space not in job.new_spaces
         self._present, self._rows = Rows(), Rows()
         self._staying: dict[bytes, _Staying] = {}
-        self._marks: dict[bytes, Mark] = {}
-        self._discarded: list[Write] = []
+        self._marks: dict[bytes, RowMark] = {}
+        self._discarded: list[RecordedWrite] = []
         self._kept: dict[bytes, bytes] = {}
         """The new key of each of the origin's rows that stays, by its key there."""
         self._files: dict[int, EarlierFile] = {}
@@ -88,24 +88,24 @@ class SpaceMerge:
             file.schema, (yield from rows_in(file.base, file.schema, self._space)) if has_rows else {}
         )
 
-    def _writes(self) -> Steps[list[Write]]:
+    def _writes(self) -> Steps[list[RecordedWrite]]:
         """List each row's last write: first those with a row, in the order of the rows."""
         job, space, present = self._job, self._space, self._present
         marks = (yield from job.recorded.written_keys(space)) if space in job.old_spaces else {}
-        writes: dict[bytes, Write] = {}
+        writes: dict[bytes, RecordedWrite] = {}
         for key in (*present, *sorted(marks.keys() - present.keys())) if marks else ():
             if job.step.is_full_after(None):
                 yield
             # Of a const entry, only rates can be written.
             if key in marks and (job.origin.is_writable(space) or (key in present and present[key].rates)):
-                writes[key] = Write(job.follower, key, present.get(key), marks[key], 0, key)
+                writes[key] = RecordedWrite(job.follower, key, present.get(key), marks[key], 0, key)
         for held in (yield from job.recorded.held_writes(space)):
             if job.step.is_full_after(None):
                 yield
             writes[held.key_in_log] = self._as_it_was_made(held)
         return list(writes.values())
 
-    def _as_it_was_made(self, held: HeldWrite) -> Write:
+    def _as_it_was_made(self, held: HeldWrite) -> RecordedWrite:
         """Take a held write in its own shape, unless the origin's copy has parts that that shape lacks.
 
         Rates that were written alone go on the origin's copy too, unless the new file changes that row.
@@ -115,7 +115,9 @@ class SpaceMerge:
         if row and copy:
             # An insert into either version ranks as an insert. A place in the held file means nothing here.
             order = max(row.order, copy.order) if row.order >= FIRST_WRITTEN_ORDER else copy.order
-            copied = Write(job.follower, key, replace(copy, order=order), WRITTEN, original.version, key)
+            copied = RecordedWrite(
+                job.follower, key, replace(copy, order=order), WRITTEN, original.version, key
+            )
             is_changed = self._mode is Mode.MERGE and self._conversion.file_has_changed(
                 copied, self._files[0]
             )
@@ -124,11 +126,13 @@ class SpaceMerge:
             ):
                 return copied
             row = replace(row, order=order)
-        return Write(job.follower_from(schema), original.key, row, WRITTEN, max(0, original.version), key)
+        return RecordedWrite(
+            job.follower_from(schema), original.key, row, WRITTEN, max(0, original.version), key
+        )
 
     # Which writes stay
 
-    def _sort_out(self, writes: list[Write]) -> Steps[None]:
+    def _sort_out(self, writes: list[RecordedWrite]) -> Steps[None]:
         job = self._job
         for write in writes:
             if job.step.is_full_after(write.row.body if write.row else None):
@@ -138,7 +142,7 @@ class SpaceMerge:
             if len(job.merged.misfits) >= MOST_MISFITS_NAMED:
                 return
 
-    def _gives_way(self, write: Write) -> bool:
+    def _gives_way(self, write: RecordedWrite) -> bool:
         """A file does not change a row that it leaves as it was beneath the write."""
         undo, has_changed = self._job.edit.undo, self._conversion.file_has_changed
         if self._mode is Mode.MERGE:
@@ -147,7 +151,7 @@ class SpaceMerge:
             return is_new and beneath is not None and (not write.held_version or has_changed(write, beneath))
         return self._mode is Mode.REPLACE or bool(undo and write.mark.restored_in > undo.withdraws_after)
 
-    def _follows(self, write: Write) -> bool:
+    def _follows(self, write: RecordedWrite) -> bool:
         job, space, follower = self._job, self._space, write.row_follower
         try:
             new_key = self._conversion.key(follower, write.key)
@@ -172,7 +176,7 @@ class SpaceMerge:
         self._staying[new_key] = staying
         return True
 
-    def _converted(self, write: Write, new_key: bytes, age: int = 0) -> _Staying:
+    def _converted(self, write: RecordedWrite, new_key: bytes, age: int = 0) -> _Staying:
         """An undo gives a row the rates and arguments that it has lost since, unless it was written again."""
         for number, follower, whole in self._untrimmed.get(new_key, ()):
             with contextlib.suppress(CannotFollowError):
@@ -183,7 +187,7 @@ class SpaceMerge:
                     )
         return _Staying(write, self._conversion.row(write.row_follower, new_key, write.row), age)
 
-    def _keep_unwritten_rows(self, writes: list[Write]) -> Steps[None]:
+    def _keep_unwritten_rows(self, writes: list[RecordedWrite]) -> Steps[None]:
         """Start from the origin's other rows. The new version's own document fills only what is new."""
         job, space, conversion = self._job, self._space, self._conversion
         given = yield from rows_in(job.edit.given.base, job.schema, space)
@@ -237,14 +241,14 @@ class SpaceMerge:
                         staying
                     )
 
-    def _earlier_writes(self, undo: Undo) -> Iterator[tuple[int, Write]]:
+    def _earlier_writes(self, undo: Undo) -> Iterator[tuple[int, RecordedWrite]]:
         space = self._space
         for age, (number, each) in enumerate(self._job.earlier_rows, 1):
             follower, marks = self._job.follower_from(each.schema), each.marks.get(space, {})
             for key, row in each.writes.get(space, {}).items():
                 mark = marks.get(key, WRITTEN)
                 if number == undo.number or mark.restored_in <= undo.withdraws_after:
-                    yield age, Write(follower, key, row, mark)
+                    yield age, RecordedWrite(follower, key, row, mark)
 
     def _find_untrimmed_rows(self) -> Steps[None]:
         job = self._job
@@ -294,7 +298,7 @@ class SpaceMerge:
         added.sort(key=lambda key: (staying[key].age, (staying[key].row or rows[key]).order))
         self._discarded += [each.write for each in map(staying.pop, added[-surplus:]) if not each.age]
 
-    def _mark_for(self, staying: _Staying) -> Mark:
+    def _mark_for(self, staying: _Staying) -> RowMark:
         """Return a write's mark in the new version. What it loses on its way there is set aside."""
         job, space, write = self._job, self._space, staying.write
         mark = write.mark
@@ -330,7 +334,7 @@ class SpaceMerge:
             if self._is_missed(write):
                 job.merged.discarded[space.name] += 1
 
-    def _is_missed(self, write: Write) -> bool:
+    def _is_missed(self, write: RecordedWrite) -> bool:
         """Say whether a discarded write is counted. It is not if the new version is as it would make it."""
         conversion, rows = self._conversion, self._rows
         if write.row is None:

@@ -9,7 +9,7 @@ from tasuki.entries.edits import EVERYTHING, OwnRows, Ranks
 from tasuki.entries.items import ItemChange, Space
 from tasuki.entries.merging.layout import changes_of_marks
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Rows, Steps, are_alike, item_spaces, rows_in, spaces_of
-from tasuki.entries.written import Mark, Recorded, WrittenRows, marks_of
+from tasuki.entries.written import Recorded, RowMark, WrittenRows, marks_of
 
 
 class Restored(NamedTuple):
@@ -26,7 +26,11 @@ def restore(saved: Recorded, file: Catalog, *, restored_in: int) -> Steps[Restor
 
     A row that differs from the file is written too. Compaction may have left no other trace of that.
     """
-    schema, mark, step = saved.catalog.schema, Mark(restored_in=restored_in), items.WorkSlice(ITEMS_IN_A_STEP)
+    schema, mark, step = (
+        saved.catalog.schema,
+        RowMark(restored_in=restored_in),
+        items.WorkSlice(ITEMS_IN_A_STEP),
+    )
     marks, own, ranks, count = {}, WrittenRows(schema), Ranks(schema), 0
     for space in spaces_of(schema):
         if _is_as_its_file(saved, file, space):
@@ -42,7 +46,7 @@ def restore(saved: Recorded, file: Catalog, *, restored_in: int) -> Steps[Restor
                 yield
             if (differs := not are_alike(rows.get(key), given.get(key))) or key in recorded:
                 written[key], count = mark, count + differs
-                own.add(space, key, rows.get(key), Mark())
+                own.add(space, key, rows.get(key), RowMark())
         logged, before = (yield from saved.logged_keys(space)), (yield from saved.marks(space))
         if changes := (yield from changes_of_marks(written, logged, before)):
             marks[marks_of(space)] = changes
