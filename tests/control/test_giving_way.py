@@ -61,7 +61,10 @@ async def running(coroutine):
 
 def with_another_at(address):
     return SimpleNamespace(
-        clock_origin_us=0, name="a", directory=SimpleNamespace(orchestrators={"b": Address(*address)})
+        clock_origin_us=0,
+        name="a",
+        machines={},
+        directory=SimpleNamespace(orchestrators={"b": Address(*address)}),
     )
 
 

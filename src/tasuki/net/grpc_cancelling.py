@@ -9,6 +9,7 @@ import asyncio
 from types import TracebackType
 from typing import Any
 
+import grpclib.server
 import grpclib.utils
 
 
@@ -41,7 +42,7 @@ class _Wrapper(grpclib.utils.Wrapper):
         for _ in range(own):
             task.uncancel()
         self.cancel_failed = exc_type is not asyncio.CancelledError
-        if self.cancel_failed or task.cancelling() <= earlier:
+        if self.cancel_failed or task.cancelling() <= earlier or isinstance(self, _Served):
             raise self._error
 
     def cancel(self, error: Exception) -> None:
@@ -50,6 +51,12 @@ class _Wrapper(grpclib.utils.Wrapper):
             self._tasks[task] = earlier, own + task.cancel()
 
 
+class _Served:
+    """Marks a server's call. Its task ends with it anyway, and a cancelled task would be left in a cycle."""
+
+
 def install() -> None:
     for method in ("__init__", "__enter__", "__exit__", "cancel"):
         setattr(grpclib.utils.Wrapper, method, vars(_Wrapper)[method])
+    for name in ("Wrapper", "DeadlineWrapper"):
+        setattr(grpclib.server, name, type(name, (getattr(grpclib.utils, name), _Served), {}))
