@@ -17,6 +17,9 @@ from tasuki.cli.remote.session import Session
 from tasuki.cli.root import app
 from tasuki.client import Client
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError
+from tasuki.inputs import entries_from_commands
+from tests.inputs.test_command_files import DEFAULT_GROUP, SPREAD_FRAMES
+from tests.support import commands
 from tests.support.cluster import DEPTH, RACKS, body, entries, running_rig
 from tests.support.programs import samples
 from tests.support.waiting import eventually
@@ -113,6 +116,24 @@ def test_apply_warns_of_what_it_leaves_out_and_a_traced_test_expects_no_timestam
     traced = tasuki(rig, "trace", "stamps", "--port", 1, "--frame", MARKED.hex(), "--as-test", "-o", "json")
     tests = [json.loads(traced.stdout)]
     assert not rig.client.plan("stamps", body(vni, program=program, entries={}, tests=tests)).reasons
+
+
+def test_a_default_group_is_listed_and_lasts_through_an_edit(rig):
+    def document(**keys) -> bytes:
+        return body(vni, program=json.loads(commands.PROGRAM), **{"entries": {}} | keys)
+
+    def shown() -> set[int]:
+        traces = (rig.client.trace("app", api.TraceRequest(port=1, frame=f.hex())) for f in SPREAD_FRAMES[:8])
+        return {commands.shown_in(bytes.fromhex(each.frame)) for each in traces}
+
+    vni, given = rig.vni(), entries_from_commands(DEFAULT_GROUP.encode(), commands.PROGRAM, "s1.txt")
+    rig.client.wait_until_live("app", rig.client.apply("app", document(entries=given)).version)
+    [default] = (each for each in rig.client.entries("app").table_entries if "actions" in each)
+    assert shown() == {51, 52}
+    default["actions"][0]["action_params"] = {"value": 53}
+    rig.client.write("app", modify=[default])
+    rig.client.wait_until_live("app", rig.client.apply("app", document(entries=given, max_hops=20)).version)
+    assert shown() == {53, 52}
 
 
 # Files and versions that wait

@@ -250,11 +250,18 @@ act_prof_add_member_to_group picker 1 0
 """
 
 
-def test_a_default_group_of_several_members_is_reported_with_its_line():
-    with pytest.raises(InputError, match=r"^s1\.txt: line 2: the default of table .* is a group of 2"):
-        sent(DEFAULT_GROUP, [])
+def test_a_group_that_is_left_empty_is_reported_with_the_line_that_uses_it():
+    with pytest.raises(InputError, match=r"^s1\.txt: line 2: .* is left with an empty group"):
+        sent("\n".join(DEFAULT_GROUP.splitlines()[:3]), [])
 
 
-@pytest.mark.xfail(raises=InputError, reason="A table's default is one action.")
+@needs_simple_switch
+def test_simple_switch_picks_the_same_member_of_a_default_group():
+    packets = [(1, each) for each in SPREAD_FRAMES]
+    assert sent(DEFAULT_GROUP, SPREAD_FRAMES) == run_document(
+        PROGRAM, packets, range(1, 5), commands=DEFAULT_GROUP.splitlines()
+    )
+
+
 def test_a_default_group_spreads_the_misses_over_its_members():
     assert {shown_in(out) for _, out in sent(DEFAULT_GROUP, SPREAD_FRAMES)} == {51, 52}

@@ -333,7 +333,7 @@ def _of_entries(
         details = [f"{count:,} {what}" for what, count in counts.items() if count]
         if [key for key in was if key in now] != [key for key in now if key in was]:
             details.append("another order among those of equal priority")
-        if before.default != after.default:
+        if before.defaults != after.defaults:
             details.append("another default action")
         if details:
             sign: Literal["-", "~"] = "-" if was and not now and has_all_rows else "~"

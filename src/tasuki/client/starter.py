@@ -72,12 +72,12 @@ def quoted(value: str | list[str]) -> str:
 def _sample_row(table: p4.Table, signature: p4.TableSignature) -> list[str]:
     shapes = {"exact": "VALUE", "lpm": "[VALUE, LENGTH]", "ternary": "[VALUE, MASK]", "range": "[LOW, HIGH]"}
     action = max(table.actions, key=lambda each: len(each.parameters))
-    match = ", ".join(f"{key.name}: {shapes[key.kind]}" for key in signature.keys)
-    parameters = ", ".join(f"{parameter.name}: VALUE" for parameter in action.parameters)
+    match = ", ".join(f"{quoted(key.name)}: {shapes[key.kind]}" for key in signature.keys)
+    parameters = ", ".join(f"{quoted(parameter.name)}: VALUE" for parameter in action.parameters)
     return [
-        f"#     - table: {table.name}",
+        f"#     - table: {quoted(table.name)}",
         f"#       match: {{{match}}}",
         *(["#       priority: 1"] if table.has_priorities else []),
-        f"#       action_name: {action.name}",
+        f"#       action_name: {quoted(action.name)}",
         f"#       action_params: {{{parameters}}}",
     ]

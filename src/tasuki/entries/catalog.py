@@ -31,7 +31,7 @@ class Catalog:
         for name, table in program.tables().items():
             held = entries.of(name)
             if held.default and not table.const_default:
-                base[Space(ItemKind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
+                base[Space(ItemKind.DEFAULT, name)] = {b"": _value(0, held.defaults)}
             rows = _items_of(table, held)
             if rows:
                 base[Space(ItemKind.ROW, name)] = rows

@@ -313,7 +313,7 @@ class ContentsView:
                 decoded = (items.entry_in(key, value, table) for key, value in in_order)
                 rows = p4.by_precedence(decoded, priorities=table.has_priorities)
             default = self._contents.spaces.get(Space(ItemKind.DEFAULT, name), {}).get(b"")
-            found[name] = p4.TableEntries(rows, items.calls_in(default)[0] if default else None)
+            found[name] = p4.TableEntries(rows).with_defaults(items.calls_in(default) if default else ())
         return p4.Entries(found)
 
     def _rates_for(self, space: Space) -> Mapping[bytes, bytes]:

@@ -126,17 +126,17 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
     """A default action always exists, so to insert one sets it, and to delete one resets it."""
     if p4.is_added(row.table) and not _sets_a_meters_cell(verb, row, schema):
         raise InputError(f"{row.table!r} is Tasuki's own table. Use P4Runtime, or the deployment's `entries`")
+    if schema.tables[row.table].has_selector and len(row.actions) > schema.most_calls[row.table]:
+        raise InputError(f"an entry may have {schema.most_calls[row.table]} actions")
     if row.default_action:
         if row.match:
-            raise InputError("a default action is one action, and has no match")
-        call = None if verb is Verb.DELETE else reader.default(row)
-        checked = schema.check(Update(Verb.MODIFY, DefaultAction(row.table, call)))
+            raise InputError("a default action has no match")
+        calls = () if verb is Verb.DELETE else reader.defaults(row)
+        checked = schema.check(Update(Verb.MODIFY, DefaultAction.of(row.table, calls)))
         if isinstance(checked, Rejection):
             raise InputError(checked.message)
         return checked
     # The reader makes the schema's other checks, and making them twice would take a third of a write's time.
-    if schema.tables[row.table].has_selector and len(row.actions) > schema.most_calls[row.table]:
-        raise InputError(f"an entry may have {schema.most_calls[row.table]} actions")
     match, priority = reader.match(row), reader.priority(row)
     if schema.tables[row.table].is_const(match, priority):
         raise InputError("the entry is const")
@@ -165,7 +165,7 @@ def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, An
         return row
     if entity.call is None:
         return {"table": entity.table, "default_action": True}
-    return p4.dump_default(entity.call, table)
+    return p4.dump_default(entity.calls, table)
 
 
 def dump_rows(page: Columns, encoded_schema: bytes) -> bytes:

@@ -250,7 +250,7 @@ def pack(entity: Entity, profile: str = "") -> bytes:
             )
             body = Body(sources, pack_calls(entity.calls), entity.metadata, entity.idle_timeout_ns)
         case DefaultAction():
-            body = Body((), pack_calls([entity.call] if entity.call else []), entity.metadata)
+            body = Body((), pack_calls(entity.calls), entity.metadata)
         case ProfileMember():
             body = Body((), pack_calls([entity.call] if entity.call else []))
         case SelectorGroup():
@@ -273,7 +273,7 @@ def unpack(space: Space, key: bytes, body: bytes, tables: Mapping[str, TableSign
                 space.name, match, priority, calls, member, group, held.metadata, held.idle_timeout_ns
             )
         case ItemKind.DEFAULT:
-            return DefaultAction(space.name, calls[0] if calls else None, held.metadata)
+            return DefaultAction.of(space.name, calls, held.metadata)
         case ItemKind.MEMBER:
             return ProfileMember(space.name, _decode_id(key), calls[0] if calls else None)
         case _:

@@ -27,7 +27,7 @@ def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
             else ()
         )
         if rows or calls:
-            tables[name] = p4.TableEntries(rows, calls[0] if calls else None)
+            tables[name] = p4.TableEntries(rows).with_defaults(calls)
     return p4.Entries(tables, given.presets)
 
 

@@ -365,7 +365,7 @@ def _check_default(verb: Verb, default: DefaultAction, table: TableSignature) ->
         return _invalid("a default action can only be modified")
     if table.has_const_default:
         return Rejection(Code.PERMISSION_DENIED, "the table's default action is const")
-    return _check_call(default.call, table) if default.call else None
+    return next(filter(None, (_check_call(call, table) for call in default.calls)), None)
 
 
 def _check_group(group: SelectorGroup, profile: ActionProfile, most_calls: int) -> Rejection | None:

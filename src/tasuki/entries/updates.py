@@ -36,6 +36,16 @@ class DefaultAction:
     table: str
     call: Call | None = None
     metadata: bytes = b""
+    further_calls: tuple[Call, ...] = ()
+    """If it is a group, the members after `call`."""
+
+    @classmethod
+    def of(cls, table: str, calls: tuple[Call, ...], metadata: bytes = b"") -> "DefaultAction":
+        return cls(table, calls[0] if calls else None, metadata, calls[1:])
+
+    @property
+    def calls(self) -> tuple[Call, ...]:
+        return (self.call, *self.further_calls) if self.call else ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -105,6 +105,15 @@ class TableEntries:
     rows: Sequence[Entry] = ()
     default: Call | None = None
     orders: tuple[int, ...] = ()
+    further_defaults: tuple[Call, ...] = ()
+    """If the default is a group, its other members. The table's selector then picks one for each miss."""
+
+    @property
+    def defaults(self) -> tuple[Call, ...]:
+        return (self.default, *self.further_defaults) if self.default else ()
+
+    def with_defaults(self, calls: Sequence[Call]) -> "TableEntries":
+        return TableEntries(self.rows, calls[0] if calls else None, self.orders, tuple(calls[1:]))
 
 
 _EMPTY = TableEntries()

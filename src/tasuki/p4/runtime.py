@@ -1,7 +1,7 @@
 """Reads and writes entries in the P4 tutorials' runtime format."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import chain
@@ -187,18 +187,17 @@ def dump_entries(entries: Entries, program: Program) -> bytes:
 
 def _written_rows(held: TableEntries, table: TableSignature) -> bytes:
     """Return the items of a JSON list, without its brackets."""
-    rows = [dump_default(held.default, table)] if held.default else []
+    rows = [dump_default(held.defaults, table)] if held.default else []
     return msgspec.json.encode(rows + [dump_entry(entry, table) for entry in held.rows])[1:-1]
 
 
-def dump_default(call: Call, table: TableSignature) -> dict[str, Any]:
-    return {"table": table.name, "default_action": True, **_written_call(call, table)}
+def dump_default(calls: Sequence[Call], table: TableSignature) -> dict[str, Any]:
+    return {"table": table.name, "default_action": True, **_written_calls(calls, table)}
 
 
 def dump_entry(entry: Entry, table: TableSignature) -> dict[str, Any]:
     match = {key.name: _written_match(m, key) for key, m in zip(table.keys, entry.match, strict=True)}
-    calls = [_written_call(call, table) for call in entry.calls]
-    row = {"table": table.name, "match": match, **(calls[0] if len(calls) == 1 else {"actions": calls})}
+    row = {"table": table.name, "match": match, **_written_calls(entry.calls, table)}
     return row | {"priority": entry.priority} if table.has_priorities else row
 
 
@@ -239,18 +238,18 @@ def _read_table(
     table: Table, signature: TableSignature, rows: Iterable[tuple[int, WrittenRow]]
 ) -> dict[str, TableEntries]:
     """Return a table's entries by its name, and those of its table of rates if some row has any."""
-    reader, default = RowReader(signature), None
+    reader, defaults = RowReader(signature), tuple[Call, ...]()
     rates: dict[int, MeterConfig] = {}
     entries: dict[_RowKey, Entry] = {}
     priorities = table.has_priorities
     for number, row in rows:
         with ErrorContext("entry", number):
             if row.default_action and not (row.action_name or row.actions or row.action_params):
-                default = None  # As in P4Runtime, this restores the program's own default action.
+                defaults = ()  # As in P4Runtime, this restores the program's own default action.
                 continue
             if row.default_action:
-                default = reader.default(row)
-                if table.const_default and default != table.default:
+                defaults = reader.defaults(row)
+                if table.const_default and defaults != (table.default,):
                     raise InputError("the table's default action is const")
                 continue
             entry = Entry(reader.match(row), reader.calls(row), reader.priority(row), row.idle_timeout_ns)
@@ -264,7 +263,11 @@ def _read_table(
         entries = _over_initial_entries(entries, table)
     if len(entries) > table.max_size:
         raise InputError(f"it has {len(entries)} entries, and its max_size is {table.max_size}")
-    loaded = {table.name: TableEntries(by_precedence(entries.values(), priorities=priorities), default)}
+    loaded = {
+        table.name: TableEntries(by_precedence(entries.values(), priorities=priorities)).with_defaults(
+            defaults
+        )
+    }
     if rates and signature.rates_table:
         loaded[signature.rates_table] = direct_rate_entries(rates)
     return loaded
@@ -288,13 +291,13 @@ class RowReader:
         self._table = table
         self._key_names = {key.name for key in table.keys}
 
-    def default(self, row: WrittenRow) -> Call:
-        call, *others = self.calls(row)
-        if others or row.match:
-            raise InputError("a default action is one action, and has no match")
+    def defaults(self, row: WrittenRow) -> tuple[Call, ...]:
+        calls = self.calls(row)
+        if row.match:
+            raise InputError("a default action has no match")
         if row.idle_timeout_ns or row.meter_config:
             raise InputError("a default action has no idle time-out and no meter")
-        return call
+        return calls
 
     def check_resources(self, row: WrittenRow) -> None:
         if fault := self._table.fault_in_resources(row.idle_timeout_ns, row.meter_config):
@@ -382,6 +385,11 @@ def _read_match(given: Value | list[Value] | None, key: KeySignature) -> Match:
     else:
         raise InputError(f"{shown(second)} is not a prefix length from 0 to {bits}")
     return Masked(first & mask & visible, mask)
+
+
+def _written_calls(calls: Sequence[Call], table: TableSignature) -> dict[str, Any]:
+    written = [_written_call(call, table) for call in calls]
+    return written[0] if len(written) == 1 else {"actions": written}
 
 
 def _written_call(call: Call, table: TableSignature) -> dict[str, Any]:

@@ -261,7 +261,10 @@ def write_row(table: TableInfo, row: Row) -> p4r.TableEntry:
     message.table_id = table.id
     if isinstance(row, DefaultAction):
         message.is_default_action, message.is_const = True, table.has_const_default
-        write_call(table, row.call or Call("NoAction", ()), message.action.action)
+        if row.further_calls:
+            _write_one_shot(table, row.calls, message.action.action_profile_action_set)
+        else:
+            write_call(table, row.call or Call("NoAction", ()), message.action.action)
         return message
     write_key(table, row, message)
     message.is_const = table.signature.is_const(row.match, row.priority)

@@ -3,7 +3,6 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import replace
 from functools import partial
 from itertools import chain, islice
 
@@ -70,7 +69,7 @@ def _divided_rows(
     with_default, passing = holders_of_the_default(table.name, shards), passing_on(shards)
     for number, part in enumerate(parts):
         has_default = shard_name(table.name, number) in with_default
-        yield replace(part, default=held.default if has_default else passing if table.has_selector else None)
+        yield part.with_defaults(held.defaults if has_default else [passing] * table.has_selector)
     yield p4.TableEntries(directory)
 
 

@@ -120,7 +120,7 @@ class TableRows:
     def first_rows(self, held: p4.TableEntries) -> dict[RowKey, StockRow | None]:
         """Return the changes that give an empty replica these entries."""
         source = self._table.source
-        changes: dict[RowKey, StockRow | None] = {None: StockRow((held.default,))} if held.default else {}
+        changes: dict[RowKey, StockRow | None] = {None: StockRow(held.defaults)} if held.default else {}
         for place, entry in enumerate(source.const_entries or held.rows):
             cell = (
                 p4.state_id(entry.match, entry.priority, source.key_changes) if self._table.counts else None

@@ -97,6 +97,8 @@ def diff(
     kept = [each.number for each in session.client.versions(name)]
     new = new or kept[-1]
     old = old or max((number for number in kept if number < new), default=new - 1)
+    if not old:
+        raise ConflictError(f"Version 1 of {name} is its first, so there is none to compare it with.")
     session.show(changes_between(session.client, name, old, new), display.differences)
 
 

@@ -170,8 +170,8 @@ def _numbers_in(entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:
             for key, part in zip(table.keys, entity.match, strict=True):
                 if isinstance(part, p4.Masked):
                     yield field_name("key", table.name, key.name), part.value
-        case DefaultAction(call=p4.Call() as call):
-            table, calls = schema.tables[entity.table], (call,)
+        case DefaultAction():
+            table, calls = schema.tables[entity.table], entity.calls
         case ProfileMember(call=p4.Call() as call):
             table, calls = schema.tables[schema.profiles[entity.profile].tables[0]], (call,)
         case _:

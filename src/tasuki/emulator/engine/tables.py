@@ -52,7 +52,7 @@ def lay_out(
         given = tables[form.name].const_entries or held.rows
         laid_out = Packer(form).lay_out(given.packed) if isinstance(given, PackedRows) else None
         laid_out = laid_out or _rows(form, given, held.orders or range(len(given)), words)
-        miss = _data(form, RowCounters.NO_SLOT, [held.default or form.default], words, hit=False)
+        miss = _data(form, RowCounters.NO_SLOT, held.defaults or [form.default], words, hit=False)
         words[number], ranks[form.name] = _append_table(form, laid_out, miss, words), laid_out.ranks
         if form.has_counter:
             cells[form.name] = laid_out.cells

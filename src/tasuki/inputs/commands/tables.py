@@ -46,14 +46,9 @@ class CommandRow:
     line: int = 0
 
     def written(self) -> dict[str, Any]:
-        table = self.keys["table"]
         if not self.calls:
-            raise InputError(f"line {self.line}: a row of table {shown(table)} is left with an empty group")
-        if len(self.calls) > 1 and self.keys.get("default_action"):
-            raise InputError(
-                f"line {self.line}: the default of table {shown(table)} is a group of {len(self.calls)}"
-                " members, and a default must be one action. Give the group to rows instead"
-            )
+            table = shown(self.keys["table"])
+            raise InputError(f"line {self.line}: a row of table {table} is left with an empty group")
         return self.keys | (self.calls[0] if len(self.calls) == 1 else {"actions": self.calls})
 
 

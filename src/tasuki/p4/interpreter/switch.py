@@ -228,14 +228,15 @@ class Interpreter:
     ) -> str | None:
         """Run an entry's action, or the default one, and return the next node."""
         if entry is None:
-            call = self.entries.of(table.name).default or table.default
+            defaults = self.entries.of(table.name).defaults
+            call = _selected(defaults, table, packet) if defaults else table.default
         elif not entry.calls:  # The row's group is empty, which makes a miss. The row is still counted.
             if table.direct_counter is not None:
                 cell = state_id(entry.match, entry.priority, table.key_changes)
                 self.state.count((table.direct_counter, cell), packet.counted_bytes())
             entry, call = None, table.default
         else:
-            call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
+            call = _selected(entry.calls, table, packet)
             has_state = table.direct_counter or table.direct_meter
             cell = state_id(entry.match, entry.priority, table.key_changes) if has_state else 0
             if table.direct_counter is not None:
@@ -250,3 +251,7 @@ class Interpreter:
                 InterpreterStep(table.name, entry is not None, key, call, dict(packet.values), entry)
             )
         return table.next_after(call.action if call else None, hit=entry is not None)
+
+
+def _selected(calls: tuple[Call, ...], table: Table, packet: ParsedPacket) -> Call:
+    return calls[packet.calculate(table.selector) % len(calls) if table.selector else 0]

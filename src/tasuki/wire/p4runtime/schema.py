@@ -44,6 +44,8 @@ class TableView:
     def default_entry(self, held: p4.TableEntries) -> p4r.TableEntry:
         call = held.default or self.table.default
         action = p4r.TableAction(action=self._action(call)) if call else None
+        if held.further_defaults:
+            action = self._table_action(held.defaults)
         return p4r.TableEntry(table_id=self.id, is_default_action=True, action=action)
 
     def _table_action(self, calls: tuple[p4.Call, ...]) -> p4r.TableAction:
