@@ -95,6 +95,9 @@ class Version:
     guard: GuardRecord | None = None
     is_cosmetic: bool = False
     """Whether its document differs from the last one's only in what no switch gets, such as a comment."""
+    message_form: str = ""
+    earlier_of_its_form: int = 0
+    """How many of the versions just before it have its build's `message_form`: see `message_forms.py`."""
 
     @property
     def submitted(self) -> str:
@@ -132,6 +135,8 @@ class EntriesChange:
     written_sets: Mapping[str, int] = field(default_factory=dict)
     amended_sets: tuple[str, ...] = ()
     held_files: HeldFiles = field(default_factory=dict)
+    depends_on_its_origin: bool = False
+    """Whether it must be worked out again if the latest version flips before it is acknowledged."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -190,6 +195,8 @@ class Build:
     unused_presets: str = ""
     packet_out_fields: tuple[tuple[str, int], ...] | None = None
     """The names and widths in the header of a controller's packets, if it has a CPU port."""
+    message_form: str = ""
+    """A hash of how its packet-ins and digests are read. It is "" if that was not recorded."""
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """The sizes of its counters that have an index."""
