@@ -18,7 +18,7 @@ from finsy.proto import gnmi, p4r
 
 from tasuki import p4
 from tasuki.control.inspection import registers
-from tasuki.control.p4runtime import batches, framing, notifying, planning
+from tasuki.control.p4runtime import batches, framing, gathering, notifying, planning
 from tasuki.control.p4runtime.gathering import Fetched, Gatherer
 from tasuki.control.p4runtime.kinds import UpdatePlan
 from tasuki.control.p4runtime.outbox import StreamOutbox
@@ -412,3 +412,24 @@ async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
     )
     other.cancel()
     assert len(offered[0].digest.data) == 100 and len(turns) > 3 + 5
+
+
+async def test_pacing_leaves_a_primary_its_rate_of_digests_beside_the_round_trips(monkeypatch):
+    async def pass_time(seconds: float) -> None:
+        clock_s[0] += max(0.0, seconds)
+
+    clock_s, config = [1.0], p4.DigestConfig(max_timeout_ns=1, max_list_size=1000)
+    pipeline = SimpleNamespace(digests={1: DigestInfo(1, "a", "table", DataType("struct"))}, strings=None)
+    switch = Mock(controllers=Controllers(), serving=None, look=AsyncMock(return_value=config))
+    switch.serving_pipeline = AsyncMock(return_value=pipeline)
+    monkeypatch.setattr(Gatherer, "_layouts_of", AsyncMock(return_value=[""] * 1000))
+    monkeypatch.setattr(DigestInfo, "is_plain", True)
+    monkeypatch.setattr(gathering, "time", Mock(monotonic=lambda: clock_s[0], time_ns=lambda: 1))
+    monkeypatch.setattr(gathering, "asyncio", Mock(sleep=pass_time, Lock=asyncio.Lock))
+    gatherer, fetched = Gatherer(switch, AsyncMock()), Fetched()
+    for first in range(0, 20_000, 1000):
+        await pass_time(0.015)
+        numbers = range(first + 1, first + 1001)
+        batch = [(n, Message("table", Origin(), n.to_bytes(8), widths=(64,))) for n in numbers]
+        await gatherer.take(fetched, ListenerBatch("", batch))
+    assert 20_000 / (clock_s[0] - 1) == pytest.approx(gathering.MOST_DIGESTS_PER_S, rel=0.1)

@@ -26,7 +26,9 @@ from tasuki.p4runtime.pipeline import PipelineInfo
 
 MOST_DIGESTS_PER_S, MOST_LISTS_PER_S = 50_000, 4000
 _DIGESTS_FOR_A_FETCH = 250
-"""The fixed cost, in digests, of each fetch that returns any digest."""
+"""The least cost, in digests, of a fetch that returns any digest."""
+_TIME_TO_FETCH_S = 0.05
+"""So much of the time that has gone by is credited to a batch, or each round trip would lower the rate."""
 _DIGESTS_FOR_A_SLOW_ONE = 10
 """The cost, in plain digests, of a digest that is not plain or whose program translates types to strings."""
 _DIGESTS_IN_A_STEP = 200
@@ -100,7 +102,7 @@ class Gatherer:
             await self._send_lists(configs, at_once=batch.must_confirm)
         if charge:
             self._has_gathered.set()
-            self._next_fetch_s += (_DIGESTS_FOR_A_FETCH + charge) / MOST_DIGESTS_PER_S
+            self._next_fetch_s += max(_DIGESTS_FOR_A_FETCH, charge) / MOST_DIGESTS_PER_S
             await asyncio.sleep(self._next_fetch_s - time.monotonic())
 
     def _weigh(self, batch: ListenerBatch) -> int:
@@ -193,7 +195,8 @@ class Gatherer:
                 self._switch.translator(gathering.pipeline).to_strings(listed)
                 responses.append(Response(digest=listed))
             self._due_s = min(self._due_s, gathering.lists.due_s(config))
-        self._next_fetch_s = max(self._next_fetch_s, began_s) + len(responses) / MOST_LISTS_PER_S
+        self._next_fetch_s = max(self._next_fetch_s, began_s - _TIME_TO_FETCH_S)
+        self._next_fetch_s += len(responses) / MOST_LISTS_PER_S
         positions = self._positions()
         reached = {key: number for key, number in positions.items() if number != self._delivered.get(key)}
         if responses or reached:
