@@ -7,6 +7,7 @@ import pytest
 
 from tasuki.client.transport import HttpRequest, Transport
 from tasuki.errors import UnavailableError
+from tests.support.known_issues import KnownIssueError, known_issue
 
 
 def send(monkeypatch, answer) -> bytes:
@@ -45,3 +46,35 @@ def test_a_request_that_ends_every_leader_is_not_sent_for_ever(monkeypatch):
 
     with pytest.raises(UnavailableError):
         send(monkeypatch, answer)
+
+
+def lines_across_a_break(second_answer: list[bytes]) -> list[bytes]:
+    def broken_off():
+        yield b"head\none\ntw"
+        raise httpx.ReadError("killed")
+
+    answers = [broken_off(), iter(second_answer)]
+    transport = Transport(["http://127.0.0.1:1"], "token", None, patience_s=15)
+    transport.close()
+    transport._http = httpx.Client(
+        transport=httpx.MockTransport(lambda _: httpx.Response(200, content=answers.pop(0)))
+    )
+    return [line for some in transport.lines(HttpRequest("GET", "/v1/entries", 60)) for line in some]
+
+
+def test_a_listing_goes_on_where_the_last_leader_broke_it_off():
+    assert lines_across_a_break([b"head\no", b"ne\ntwo\n", b"three"]) == [b"head", b"one", b"two", b"three"]
+
+
+@pytest.mark.parametrize("changed", [b"head\n1st\ntwo\nthree", b"head\n"])
+def test_a_listing_never_joins_two_answers_that_differ(changed):
+    with pytest.raises(UnavailableError, match="has changed"):
+        lines_across_a_break([changed])
+
+
+@known_issue("The next leader cannot list the rows of an earlier revision.")
+def test_a_listing_outlasts_a_change_of_leader_and_a_write():
+    try:
+        assert lines_across_a_break([b"later head\none\ntwo"])[-1] == b"two"
+    except UnavailableError as error:
+        raise KnownIssueError from error

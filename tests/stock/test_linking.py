@@ -48,7 +48,17 @@ def test_two_generated_tenants_share_one_switch(switch, seed):
     assert_as_unsplit(switch, tenants)
 
 
-# BMv2 itself aborts on some of these, as on a division by zero.
+@pytest.mark.parametrize("operator", ["/", "%", "<<", ">>"])
+@pytest.mark.parametrize("offset", [0, 2], ids=["unsigned", "signed"])
+def test_arithmetic_that_would_abort_bmv2_gives_what_the_emulator_gives(switch, operator, offset):
+    a, b = (p4.op("-", each, offset) if offset else each for each in (samples.A, samples.B))
+    program = samples.running(p4.Assign(samples.OUT, p4.op(operator, a, b)))
+    assert_as_unsplit(
+        switch, [whole(program, *(samples.frame(a=a, b=b) for a in (0, 1, 9) for b in range(5)))]
+    )
+
+
+# BMv2 itself aborts on some of these.
 @pytest.mark.parametrize("switch", LABS[:1], indirect=True)
 def test_programs_that_use_every_construct_are_linked_rightly_or_refused(switch):
     tenants = []
@@ -124,3 +134,13 @@ def test_lengths_ports_exits_drops_and_checksums_are_each_tenants_own(switch):
     always_wrong = replace(checksum, target=samples.SCRATCH, update=False)
     checking = replace(plain, checksums=(checksum, always_wrong))
     assert_as_unsplit(switch, [whole(plain, *frames), whole(checking, *frames)])
+
+
+def test_a_const_entry_with_an_empty_range_is_left_out(switch):
+    """P4Runtime rejects such a row. The default can be written, so the rows go by P4Runtime."""
+    mark = p4.Action("mark", (p4.Parameter("value", 16),), (p4.Assign(samples.OUT, p4.Param(0)),))
+    rows = tuple(
+        p4.Entry((each,), (p4.Call("mark", (each.low,)),)) for each in (p4.Range(5, 3), p4.Range(2, 9))
+    )
+    table = p4.Table("t", (p4.Key("a", samples.A, "range"),), (mark,), None, None, const_entries=rows)
+    assert_as_unsplit(switch, [whole(samples.program([table], []), *(samples.frame(a=a) for a in (0, 4)))])

@@ -28,10 +28,10 @@ from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.arbitration import Arbitration
-from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.pipeline import PipelineInfo
 from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
+from tasuki.rollout.model.message_forms import version_that_reads
 from tasuki.split import tables_left_out
 from tasuki.system.timeouts import within
 from tasuki.wire.p4runtime import calls
@@ -76,8 +76,8 @@ class Pipelines:
 class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
-    `idle_watches` are by the table's name. The primaries that the arbiter has inherited are waited for until
-    `inherited_until_s`, and the primaries that have been cut off since until `awaited_until_s`.
+    The primaries that the arbiter has inherited are waited for until `inherited_until_s`, and the primaries
+    that have been cut off since until `awaited_until_s`.
     """
 
     arbiter: Arbitration = field(default_factory=Arbitration)
@@ -90,7 +90,6 @@ class Controllers:
     strings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     numbers_in_use: dict[tuple[int, int], dict[str, set[int]]] = field(default_factory=dict)
     """The last search for strings' numbers, under the version and the count of HTTP writes that it saw."""
-    idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     next_packet_outs: dict[Hashable, Callable[[], tuple[str, int] | None]] = field(default_factory=dict)
     """By stream, what gives the role and the place of its oldest waiting packet-out."""
     inherited_until_s: float = 0.0
@@ -218,17 +217,15 @@ class TenantSwitch:
         """Return the serving version's pipeline. Later versions make no digests, and age no rows."""
         return (await self.config(self.serving.version if self.serving else None)).pipeline
 
-    async def pipeline_of(self, origin: Origin) -> PipelineInfo:
-        """Return the pipeline of a generation, which may be newer or older than the serving version's."""
+    async def pipeline_of(self, origin: Origin) -> PipelineInfo | None:
+        """Return what reads the messages of a generation, however old. It is None if nothing can any more."""
         state = self.leader.state
         generations = state.generations.by_deployment.get(self.found.id, ())
         release = next(
             (state.release(each.release) for each in generations if each.number == origin.generation), None
         )
-        version = release.version if release else origin.version
-        if version_key(self.found.id, version) not in state.versions:
-            version = (self.serving or state.target(self.deployment)).version
-        return (await self.config(version)).pipeline
+        version = version_that_reads(state, self.found.id, release.version if release else origin.version)
+        return None if version is None else (await self.config(version)).pipeline
 
     async def look(self, pick: Callable[[ContentsView], Found]) -> Found:
         """Read the entries that packets meet. The tenant's read rate must not delay or end its stream."""
