@@ -40,5 +40,6 @@ All but the last row ran with a sampling profiler. The leader's rides also chang
 
 ## Cost
 
+`line_rate` on `small`, at 400,000 packets a second on four cores of a full machine, took 0.6 to 0.8 cores in switches and 0.3 to 0.4 in racks, against 0.5 to 0.7 and 0.3 to 0.4 on 0.7.0. Both shed excess in most runs, so a small cost would not have shown.
 An entry that has sent nothing now waits for its group's barrier too. Messages leave in another order, so the simulator's histories shifted, and two seeds met older flaws.
 The leader is still slow at this width: 7 s to route an edit, with steps of 2 s.
