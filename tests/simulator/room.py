@@ -225,7 +225,8 @@ class RoomWorld(RefittingWorld):
         for name, deployment in state.deployments.items():
             before, after = (each.target(each.deployments[name]) for each in (state, self.leader.state))
             if before.switches.isdisjoint(switches) and deployment.serving == deployment.target:
-                is_whole = min(map(len, after.hosts)) >= min(2, *map(len, before.hosts))
+                owed = min(2, before.chain.service.copies, *map(len, before.hosts))
+                is_whole = min(map(len, after.hosts)) >= owed
                 expect(is_whole, REDUNDANCY, f"the drain has taken a last spare of {name}")
 
     def _drain_links(self) -> None:
