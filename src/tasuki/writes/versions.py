@@ -22,7 +22,7 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
 from tasuki.entries.following import Follower
-from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
+from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS, too_many_stock_members
 from tasuki.entries.items import (
     SESSION_SPACES,
     ItemChange,
@@ -79,6 +79,7 @@ class VersionEntries:
     """An older version does without an argument that it has no parameter for. A coming one would lose it."""
     number: int = 0
     serves: bool = False
+    is_stock: bool = False
 
 
 class JointTransaction:
@@ -248,13 +249,18 @@ class JointTransaction:
 
     def _weigh(self, steps: Sequence[_Step]) -> Rejection | None:
         """Count what some steps have written. Reject them if the write, or the groups, are then too large."""
-        has_grown = False
+        has_grown = has_groups = False
         for space, key, old, value in steps:
             self.size_bytes += len(key)
             if value is not None:
                 self._work_bytes += len(value)
                 calls = self._count(space, value, 1)
                 has_grown |= calls > 0 and (old is None or calls > own_calls_in(space.kind, old))
+                has_groups |= calls > 0
+        for version in (self._latest, *self._others) if has_groups and self._latest.is_stock else ():
+            for name, members in version.contents.members_by_table(version.schema).items():
+                if why := too_many_stock_members(name, members, version.schema.tables[name].max_size):
+                    return Rejection(Code.RESOURCE_EXHAUSTED, f"the {why}")
         for version in (self._latest, *self._others) if has_grown else ():
             if version.contents.groups_bytes(version.schema) > MOST_GROUPS_BYTES:
                 return Rejection(Code.RESOURCE_EXHAUSTED, TOO_MANY_GROUPS)
