@@ -12,3 +12,6 @@ Rows with equal calls share one, which nearly halves the rows of this case.
 **Test.** `test_the_rows_of_an_old_version…` in `tests/stock_agent/test_device.py`. In the finder's case the other tenant's packets then waited 0.4 s at most.
 
 **Cost.** A tenant's write waits behind the rows of its own edit. An edit of entries still writes the whole table again: both edits were live after 32 s.
+
+**Left open.** In a second run, the same four cores also ran two test clusters. The other tenant lost nothing and waited up to 2.9 s, but the edits were not live after 163 s.
+The cause was not found. One guess is that a load which outlasts its deadline is cancelled, and then starts again from its first row.
