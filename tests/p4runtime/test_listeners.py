@@ -21,7 +21,7 @@ from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import TO_CONTROLLER
 from tests.p4runtime.test_side_by_side import bid_for_role
 from tests.support import externs
-from tests.support.cluster import RACKS, running_rig
+from tests.support.cluster import FABRIC, RACKS, running_rig
 from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import datagram
 from tests.support.p4runtime import DELETE, INSERT, Controller, connected, entity, frame
@@ -182,16 +182,10 @@ def test_a_primary_that_is_outbid_under_traffic_leaves_the_rest_to_its_successor
 def test_a_digest_outlasts_the_reprogramming_of_its_switch_and_is_sent_once(own_cluster):
     switch = own_cluster(entries=STRANGERS, **with_hosts_of(19))
     client = switch.rig.client
-    # A first version may get a switch that no edit is placed on again.
-    switch.deploy(entries=STRANGERS, **with_hosts_of(18))
     findings(switch, externs.frame(5))
     counts = {name: client.switch(name).reprogram_count for name in status_of(switch).hosts}
-    for size in range(20, 40):
-        switch.deploy(entries=STRANGERS, **with_hosts_of(size))
-        if all(client.switch(name).reprogram_count > before for name, before in counts.items()):
-            break
-    else:
-        pytest.fail("Its first switches were never reprogrammed.")
+    switch.deploy(entries=STRANGERS, **with_hosts_of(20) | {"copies": len(FABRIC.switches)})
+    eventually(lambda: all(client.switch(name).reprogram_count > before for name, before in counts.items()))
     controller = switch.primary()
     findings(switch, externs.frame(6))
     assert addresses_heard(controller, 6) == [5, 6]
