@@ -61,6 +61,7 @@ def test_an_edit_keeps_what_was_written_and_an_undo_brings_back_what_was_kept(fo
         client = rig.client
         assert client.apply("app", document(2000, **MASKED.keys(route(4, 44)))).discarded_rows == 0
         assert routes(client) == [route(3, 33), route(4, 44)]
+        client.wait_until_live("app", 4)
         client.wait_until_live("app", client.restore("app", 2).version)
         assert routes(client) == [route(1, 11), route(2, 22), route(3, 33)]
 

@@ -67,7 +67,7 @@ def test_a_plan_counts_only_the_line_that_is_appended(new_switch):
 def test_a_deleted_line_stays_deleted_when_its_written_priorities_are_no_longer_known(new_switch):
     switch = new_switch(**source(1, 2, priorities=[30, 10]))
     write(switch, delete=[line(1, 30)])
-    submit(switch, **source(1, 2), keep_entries=True)
+    switch.deploy(**source(1, 2), keep_entries=True)
     assert listed(switch) == [(2, 1)]
     submit(switch, **source(1, 2, priorities=[30, 10]))
     assert listed(switch) == [(2, 10)]
@@ -86,6 +86,7 @@ def test_a_deletion_that_an_edit_takes_back_is_counted_and_returns_with_an_undo(
     switch = new_switch(**source(1, 2))
     write(switch, delete=[line(1, 2)])
     assert submit(switch, **edit).discarded_rows == 1
+    switch.rig.client.wait_until_live(switch.name, 2)
     undo(switch, 1)
     assert listed(switch) == [(2, 1)]
 
