@@ -42,7 +42,7 @@ class _Wrapper(grpclib.utils.Wrapper):
         for _ in range(own):
             task.uncancel()
         self.cancel_failed = exc_type is not asyncio.CancelledError
-        if self.cancel_failed or task.cancelling() <= earlier or isinstance(self, _Served):
+        if self.cancel_failed or task.cancelling() <= earlier or isinstance(self, _ServersCall):
             raise self._error
 
     def cancel(self, error: Exception) -> None:
@@ -51,7 +51,7 @@ class _Wrapper(grpclib.utils.Wrapper):
             self._tasks[task] = earlier, own + task.cancel()
 
 
-class _Served:
+class _ServersCall:
     """Marks a server's call. Its task ends with it anyway, and a cancelled task would be left in a cycle."""
 
 
@@ -59,4 +59,4 @@ def install() -> None:
     for method in ("__init__", "__enter__", "__exit__", "cancel"):
         setattr(grpclib.utils.Wrapper, method, vars(_Wrapper)[method])
     for name in ("Wrapper", "DeadlineWrapper"):
-        setattr(grpclib.server, name, type(name, (getattr(grpclib.utils, name), _Served), {}))
+        setattr(grpclib.server, name, type(name, (getattr(grpclib.utils, name), _ServersCall), {}))

@@ -60,7 +60,7 @@ class QueueSource(NamedTuple):
 
 
 @dataclass(slots=True)
-class _Progress:
+class _SourceProgress:
     """How far a stream has read one source.
 
     Its further packet-ins are of `generation` or later. All that it had at `emptied_s` has been passed on.
@@ -92,7 +92,7 @@ class QueueReader:
         # What a stream has fetched from a queue still holds once that queue has moved to the store.
         self._by_queue: LRUCache[str, Fetched] = LRUCache(_MOST_QUEUES)
         self._wanted: set[QueueSource] = set()
-        self._progress = defaultdict[QueueSource, _Progress](_Progress)
+        self._progress = defaultdict[QueueSource, _SourceProgress](_SourceProgress)
 
     async def run(self) -> None:
         """Run until cancelled."""
