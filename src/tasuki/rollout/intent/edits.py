@@ -129,11 +129,9 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     _remember(
         situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
     )
-    if edit.inheritance:
-        inherited = as_of(given.state, known, edit.restores, edit.inheritance)
-        if inherited.entries_of < deployment.version:
-            state = _pass_over(situation, edit, replace(edit.inheritance, entries_of=inherited.entries_of))
-            situation = replace(situation, state=state)
+    inherited = edit.inheritance and as_of(given.state, known, edit.restores, edit.inheritance)
+    if inherited and inherited.entries_of < deployment.version:
+        situation = replace(situation, state=(state := _pass_over(situation, edit, inherited)))
     return (
         pause(situation, edit.name, edit.author, paused=True, by_an_edit=True)
         if edit.pauses and not deployment.paused
