@@ -8,6 +8,6 @@
 
 **Cost.** One deployment's digests may take more of the leader's time, up to the stated rate.
 
-**Test.** `tests/p4runtime/test_side_by_side.py`, `test_pacing_leaves_a_primary_its_rate_of_digests_beside_the_round_trips`. On four cores of an overloaded machine, one real run then lost none and one lost 52,268. The rate still needs a leader that gets its core.
+**Test.** `tests/p4runtime/test_side_by_side.py`, `test_pacing_leaves_a_primary_its_rate_of_digests_beside_the_round_trips`. On four cores of an overloaded machine, two real runs then lost none and one lost 52,268. The rate still needs a leader that gets its core.
 
 **Found by.** A model that wrote none of the code.
