@@ -17,7 +17,7 @@ These twenty decisions matter most. Read in this order, they explain the system.
 | 7 | [One mechanism for every change](decisions/one-mechanism-for-every-change.md) | How do edits, drains and repairs all avoid losing or mixing a packet? |
 | 8 | [One state machine for the leader](decisions/one-reconciler.md) | Where are decisions made, so that a simulator can run the real ones? |
 | 9 | [Acknowledging only what can finish](decisions/rehearsing-a-rollout.md) | How does the leader know that an edit will not wait for ever? |
-| 10 | [Riding out an outage](decisions/riding-out-an-outage.md) | How can a switch be reprogrammed without new routes for all who cross it? |
+| 10 | [One set of rules for what planned work may take](decisions/one-set-of-rules-for-backups.md) | How do edits and drains leave every deployment its backups? |
 | 11 | [One revision for each packet](decisions/one-revision-for-each-packet.md) | How does a packet meet the same table entries on every switch? |
 | 12 | [Terms and an arbiter](decisions/terms-and-an-arbiter.md) | Which copy of a register goes on after a partition? |
 | 13 | [Two members have each shown write](decisions/two-members-have-each-shown-write.md) | When may a packet that wrote to a register leave? |
@@ -45,7 +45,7 @@ Most figures here were taken while the machine was shared, and rank options rath
 
 ## Decisions
 
-One that is *superseded in part* says at its top by what.
+One that is *superseded*, wholly or in part, says at its top by what.
 
 ### Programs and splits
 
@@ -81,7 +81,8 @@ One that is *superseded in part* says at its top by what.
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Edits in place, and residents laid out again](decisions/edits-in-place.md)
-- [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md)
+- [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md), *superseded*
+- [One set of rules for what planned work may take](decisions/one-set-of-rules-for-backups.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
 - [Limits that no design can avoid](decisions/what-no-design-can-avoid.md)
@@ -115,11 +116,12 @@ One that is *superseded in part* says at its top by what.
 - [Pacing a drain under load](decisions/pacing-drains.md)
 - [Repairs beside edits](decisions/repairs-beside-edits.md)
 - [Stripes for placers](decisions/stripes-for-placers.md), which were not kept
-- [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md)
-- [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
+- [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md), *superseded*
+- [Riding out an outage on the backups](decisions/riding-out-an-outage.md), *superseded*
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
-- [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)
-- [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
+- [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md), *superseded*
+- [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md), *superseded*
+- [A write is recorded](decisions/recording-writes.md)
 - [A row's count is named by its oldest key](decisions/counts-follow-their-rows.md)
 - [A source row is known by its match](decisions/a-source-row-is-known-by-its-match.md)
 - [State follows an edit by its types](decisions/state-follows-its-types.md)
@@ -145,6 +147,7 @@ One that is *superseded in part* says at its top by what.
 - [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
 - [A witness for the register log](decisions/a-witness-for-the-register-log.md)
 - [A lone holder's log is its follower](decisions/a-lone-holders-log-is-its-follower.md)
+- [Receipts that wait for the disk](decisions/receipts-that-wait-for-the-disk.md), *built, and not kept*
 
 ### Failures
 
@@ -168,6 +171,7 @@ One that is *superseded in part* says at its top by what.
 - [Who speaks for a store member that is moving](decisions/who-speaks-for-a-moving-member.md)
 - [What a backup may give](decisions/what-a-backup-may-give.md)
 - [What fills the store](decisions/what-fills-the-store.md)
+- [A second copy of SQLite's log](decisions/a-second-copy-of-sqlites-log.md)
 - [The age of counts comes from the reports that they came from](decisions/the-age-of-counts.md)
 
 ### The emulator
@@ -180,6 +184,7 @@ One that is *superseded in part* says at its top by what.
 - [Indexes for up to a million rows, searched for 16 keys at once](decisions/indexes-for-many-lanes.md)
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)
 - [When a node wakes up](decisions/batching.md)
+- [A node's turn is short, and its work follows what has changed](decisions/a-short-turn.md)
 - [The batch interval follows the packet rate](decisions/batch-interval.md)
 - [Shared rings, and runs of one tag](decisions/shared-rings.md)
 - [A node's weight follows the time that it takes](decisions/weighing-nodes.md)
@@ -217,6 +222,7 @@ One that is *superseded in part* says at its top by what.
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [The store says which operator's tokens have ended](decisions/ended-tokens-are-stored.md)
 - [A restore keeps tokens, numbers and the audit trail](decisions/what-a-restore-keeps.md)
+- [Bringing a deployment back](decisions/bringing-a-deployment-back.md)
 - [An etcd that hides its quota, or is far away](decisions/an-etcd-of-ones-own.md)
 - [The page holds a session, and never a token](decisions/signing-in-to-the-page.md)
 - [What a tenant and an operator need every day](decisions/what-a-tenant-needs-every-day.md)
@@ -238,6 +244,7 @@ One that is *superseded in part* says at its top by what.
 - [Deep expressions, repeated names and a lab's routers](decisions/unusual-programs-and-labs.md)
 - [The page's rows are worded and searched by the server](decisions/rows-on-the-page.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
+- [What a guard may conclude](decisions/what-a-guard-may-conclude.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
 - [The reconciler works in time slices](decisions/the-reconciler-works-in-time-slices.md)
 - [A pulse for a starved leader](decisions/a-pulse-for-a-starved-leader.md)
@@ -247,6 +254,7 @@ One that is *superseded in part* says at its top by what.
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
 - [Drive a stock switch as a cache of the packet loop](decisions/driving-stock-switches.md)
+- [Auditing stock switches](decisions/auditing-stock-switches.md)
 - [Keep a night's events through a maintenance, and fold repeats when they are read](decisions/a-nights-events.md)
 
 ### The code
@@ -320,6 +328,7 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 | area | about |
 |---|---|
 | [access](bugs/access) | Secrets, tokens and other users |
+| [bringing-back](bugs/bringing-back) | `undelete`, and the restore of one deployment |
 | [buffering](bugs/buffering) | Buffering, resuming, returning nodes, and finding cuts |
 | [commands](bugs/commands) | Commands, the page, traces and tests |
 | [compiler-and-placer](bugs/compiler-and-placer) | Splitting and placing |
@@ -333,6 +342,7 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 | [planner](bugs/planner) | Drains, edits, pauses and moves against each other |
 | [registers](bugs/registers) | Standbys, gates, hand-overs and keepers |
 | [repeated-requests](bugs/repeated-requests) | Requests that are sent again |
+| [stock-switches](bugs/stock-switches) | Driving unmodified BMv2 switches |
 | [stop-and-restore](bugs/stop-and-restore) | Stops, backups and restores |
 | [store](bugs/store) | Damage to the store, and elections |
 
@@ -340,6 +350,19 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 
 [known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
+- [A loss of power on the only machine undoes a second of register writes](decisions/receipts-that-wait-for-the-disk.md)
+- [Damage to SQLite's own file loses changes](decisions/a-second-copy-of-sqlites-log.md)
+- [A very late repeat that tells no age is made twice](bugs/repeated-requests/a-late-repeat-was-made-twice.md)
+- [An enum's member that no code names is renumbered in silence](bugs/entries-and-cells/an-enum-renumbered-behind-a-const.md)
+- [A removed machine can lead if its name was used again](bugs/operations/a-removed-machine-took-the-lead.md)
+- [A guard can undo an edit whose traffic ends by itself](decisions/what-a-guard-may-conclude.md)
+- [A stalled disk stops a register's switch](bugs/overload/a-stalled-disk-stopped-flows-with-a-backup.md)
+- [Large edits take minutes on crowded stock switches](bugs/stock-switches/a-large-edit-stalled-other-tenants.md)
+- [One lost shard drops the packets of all the others](bugs/buffering/a-lost-shard-stops-the-other-shards.md)
+- [A cut in one direction loses packets that are sent long after it](bugs/buffering/a-one-way-cut-loses-later-packets.md)
+- [A blocked drain makes a restart drop what it would have buffered](bugs/buffering/a-blocked-drain-ends-buffering.md)
+- [Planned work can still leave a deployment without a backup](decisions/one-set-of-rules-for-backups.md)
+- [Reading the status slows a leader that is behind](bugs/leader-stalls/status-reads-slow-a-leader-that-is-behind.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)

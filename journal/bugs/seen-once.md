@@ -6,7 +6,6 @@ Each was seen once, or only on a large or starved cluster. The seeds of the firs
 |---|---|
 | A leader failed between laying and committing the routes that end a stranding, and half-processed packets were lost. | Twelve cases built by hand, and 149 seeds of `--paths` in which the leader was killed at just that moment. None lost a packet that had a path. 971a6fa9 may have mended it. |
 | A drain with `allow_drops`, granted while another switch was dead, left a first version no room. | 48 small cases with the three events in different orders, and 600 fresh seeds of `--stops`. None showed it. |
-| `tasuki up --cluster` never ended after SIGTERM. | The guess was that a poll of the control plane swallows its cancellation. Cancelled at each of its first 59 steps, against a port that refuses, closes or answers, it never did. TLS was not tried. |
 | After [a machine of `kestrel` was lost](../runs/kestrel-on-eleven-machines.md), flows stopped for 2.3 s and edits took 15.5 s. | Nothing. It took eleven machines under load. |
 | Beside a cut-off machine, on starved cores, a first version waited 69 s for one switch to drain. | Nothing. |
 | With under 2% of a core for each orchestrator, rollouts made almost no progress. | [Leaders now keep their terms](leader-stalls/busy-leaders-deposed-each-other.md). The rest is speed. |

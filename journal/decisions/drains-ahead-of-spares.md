@@ -1,5 +1,7 @@
 # A drain of a full fabric goes ahead of its spares
 
+Superseded after 0.7.0 by [one set of rules for what planned work may take](one-set-of-rules-for-backups.md). The spares now move before the grant.
+
 ## The problem
 
 A drain of 20 of `full-shared`'s 304 switches takes about 55 copies of 45 deployments, and 14 switches are idle. All moved at once. They loaded 52 switches, which cannot all be out together,

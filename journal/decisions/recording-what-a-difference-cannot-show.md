@@ -1,5 +1,7 @@
 # Recording only the writes that a difference cannot show
 
+Superseded after 0.7.0: [every write is now recorded](recording-writes.md).
+
 ## The problem
 
 [A write is whatever the entries differ by from the last file](writes-are-a-difference-from-the-file.md). Held versions and undos make differences that nobody wrote, and 0.6.0 had five faults from that.

@@ -1,5 +1,7 @@
 # Riding out an outage on the backups
 
+Superseded after 0.7.0 by [one set of rules for what planned work may take](one-set-of-rules-for-backups.md). Every deployment now detours.
+
 This entry is about the nodes. [Who rides out an outage](who-rides-out-an-outage.md) has the leader's half, and the gains. The protocol was modelled in `tests/model/rideout`, and then [built](#how-it-was-built).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Who rides out an outage, and when the switch returns
 
+Superseded after 0.7.0 by [one set of rules for what planned work may take](one-set-of-rules-for-backups.md). Every deployment now detours.
+
 [riding-out-an-outage.md](riding-out-an-outage.md) has the nodes' protocol. This is the leader's half: `rollout/draining/{boarding,register_outages}.py` and `rollout/routing/riding_out.py`.
 
 ## The problem

@@ -1,0 +1,9 @@
+# Open: a blocked drain makes a restart drop what it would have buffered
+
+**Found by** a model that wrote none of the code, on 0.7.0.
+
+**Seen.** A drain with no `allow_drops` named the switch with a segment's only copy, and was `blocked`. That switch crashed, and restarted at once. All 430 packets of its 4.3 s of loading were dropped as `no_path`. With no drain, one or two were lost.
+
+**Cause,** by reading. `Situation.reprogramming` leaves out every switch that a drain names, granted or not. So `routing/buffering.py` expects no route soon, and lays routes that drop.
+
+**Test.** `test_packets_are_buffered_while_their_only_host_loads_after_a_crash` in `tests/rollout/test_open_losses.py`, which is expected to fail. No fix has been tried.
