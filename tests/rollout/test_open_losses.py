@@ -18,7 +18,7 @@ from tests.support.known_issues import expect_once_mended, known_issue
 
 @pytest.mark.parametrize(
     "has_blocked_drain",
-    [False, pytest.param(True, marks=known_issue("No route is expected of a switch that a drain has named."))],
+    [False, pytest.param(True, marks=known_issue("No route is expected of a switch in a drain."))],
 )
 def test_packets_are_buffered_while_their_only_host_loads_after_a_crash(has_blocked_drain):
     made = fabric("wm9 mh9 hn9 ne9", "h", from_rack="w", to_rack="e")
