@@ -22,6 +22,7 @@ from tasuki.workload import FAMILIES, clos
 from tasuki.workload.families.family import FamilyTenant
 from tests.p4.test_source_entries import SOURCE
 from tests.split.test_rewording import SERVICE
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.programs import retyped
 
 needs_p4c = pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
@@ -283,3 +284,43 @@ def test_only_the_source_shows_that_an_enum_which_no_statement_names_is_renumber
     old, new = indexed("LEFT = 0, RIGHT = 1"), indexed("LEFT = 1, RIGHT = 0")
     assert recoding_between(old, new, (parameter_holder("In.mark", "side"),) * 2, (32, 32))
     assert bare_programs[0] == bare_programs[1]
+
+
+@needs_p4c
+@known_issue("The JSON of both versions is the same.")
+def test_bare_json_shows_that_an_enum_which_no_statement_names_is_renumbered(tmp_path):
+    def bare(members: str) -> Types:
+        source = f"enum bit<8> side_t {{ {members} }}\n" + SOURCE.replace("LOW .. HIGH", "1 .. 2")
+        declared = """action mark(side_t side) { plain.write(0, (bit<8>) side); }
+        table u { key = { h.h.a: exact; } actions = { mark; } }
+        apply { u.apply(); }"""
+        (tmp_path / "sides.p4").write_text(source.replace("apply { t.apply(); }", declared))
+        compiled = dict(compile_p4(tmp_path / "sides.p4"))
+        del compiled["declared_types"]
+        return types_of(json.dumps(compiled).encode(), None)
+
+    old, new = bare("LEFT = 0, RIGHT = 1"), bare("LEFT = 1, RIGHT = 0")
+    expect_once_mended(bool(recoding_between(old, new, (parameter_holder("In.mark", "side"),) * 2, (8, 8))))
+
+
+@known_issue("Nothing in the JSON shows the sign of a register that only parameters fill.")
+@needs_p4c
+def test_bare_json_does_not_widen_a_signed_register_with_zeros(tmp_path):
+    def widening(*, is_bare: bool):
+        described = []
+        for bits in (8, 16):
+            declared = f"""register<int<{bits}>>(1) cells;
+            action fill(int<{bits}> v) {{ cells.write(0, v); }}
+            table u {{ key = {{ h.h.a: exact; }} actions = {{ fill; }} }}
+            apply {{ u.apply(); }}"""
+            source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", declared)
+            (tmp_path / "cells.p4").write_text(source)
+            compiled = dict(compile_p4(tmp_path / "cells.p4"))
+            if is_bare:
+                del compiled["declared_types"]
+            described.append(types_of(json.dumps(compiled).encode(), None))
+        return recoding_between(*described, (register_holder("In.cells"),) * 2, (8, 16))
+
+    assert widening(is_bare=False).new_number(0xFF) == 0xFFFF
+    bare = widening(is_bare=True)
+    expect_once_mended(bool(bare) and (bool(bare.why_lost(0xFF)) or bare.new_number(0xFF) == 0xFFFF))

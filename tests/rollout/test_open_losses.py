@@ -7,13 +7,91 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import AdminState, intent
+from tasuki.rollout import AdminState, Build, intent
+from tasuki.rollout.hardware import outages
+from tasuki.shards import Forks
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive, send_across
+from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
-from tests.rollout.test_partitions import idle
+from tests.rollout.test_keepers import holders, losses
+from tests.rollout.test_lone_holders import counting_on, three_hosts
+from tests.rollout.test_partitions import cut_off, idle, is_live
+from tests.rollout.test_silent_machines import skip
+from tests.rollout.test_two_copies import arbiter, last_shown
+from tests.simulator.histories import includes
 from tests.simulator.tenants import MODEL
 from tests.support.known_issues import expect_once_mended, known_issue
+
+
+@known_issue("Every member that had the latest writes has died.")
+def test_no_shown_write_is_undone_if_the_owner_and_the_arbiter_die_beside_a_silent_standby():
+    cluster = counting_on(three_hosts())
+    (owner, standby), third = holders(cluster), arbiter(cluster)
+    with cluster.stalled():
+        cluster.fail_node(standby, "pause", 6)
+        cluster.wait(4)
+        shown = last_shown(cluster)
+        for node in (owner, third):
+            cluster.fail_node(node, "kill", 10)
+    cluster.wait(20)
+    assert all_arrive(cluster)
+    is_kept = includes(last_shown(cluster), shown)
+    assert is_kept or losses(cluster)
+    expect_once_mended(is_kept)
+
+
+@known_issue("A machine that is cut off cannot hear of an edit.")
+def test_a_machine_that_was_wrongly_said_to_be_off_runs_no_version_older_than_the_live_one():
+    made = machines("wxyz")
+    cluster = Scenario(made.on_machines({node: node[0] for node in made.neighbours}))
+    build = cluster.build("a", "x", racks=(3, 3), copies=1)
+    cluster.promises.propose(build)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(f"{m}-spine" for m in "wxy")))
+    cluster.settle()
+    cut_off(cluster, nodes_of(cluster, "z"))
+    cluster.promises.given_up_racks = {"z-rack"}
+    cluster.wait(10)
+    cluster.change(outages.say_off, "z", "operator")
+    assert cluster.submit("a", "y", racks=(3, 3), copies=1) is None
+    skip(cluster, 62)
+    assert is_live(cluster, "a")
+    first = len(cluster.promises.packets)
+    cluster.wait(1)
+    delivered = [packet for packet in cluster.promises.packets[first:] if packet.delivered]
+    expect_once_mended(all(packet.trail[0][0] != build.programs[0] for packet in delivered))
+
+
+class Sharded(Scenario):
+    """The second and third segments are the steered shards of one table."""
+
+    def build(self, name: str, segments: str, **options) -> Build:
+        build = super().build(name, segments, **options)
+        return replace(build, chain=replace(build.chain, forks=Forks(((1, 2),))))
+
+
+@known_issue("A route must have every segment, and each steered shard is one.")
+def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost():
+    links = " ".join(f"w{host}99 {host}e99" for host in "pqrs")
+    cluster = Sharded(fabric(links, "pqrs", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "uxyz", blocks=9, copies=1)
+    build, [_, [lost_host], _, _] = cluster.build("a", "uxyz"), cluster.leader.state.current("a").hosts
+
+    def send_flows(sources) -> dict:
+        port = build.chain.service.ports[0]
+        for source in sources:
+            datagram = cluster.promises.datagram("a", port, 2, source)
+            cluster.wiring.processes[port.endpoint].datagrams.append(datagram)
+        idle(cluster, 3)
+        return dict(zip(sources, cluster.promises.packets[-len(sources) :], strict=True))
+
+    before = send_flows(range(16))
+    assert all(packet.delivered for packet in before.values())
+    others = [source for source, packet in before.items() if packet.trail[1][0] == build.programs[2]]
+    assert 0 < len(others) < len(before)
+    cluster.fail_node(lost_host, "kill", 100)
+    idle(cluster, 5)
+    expect_once_mended(all(packet.delivered for packet in send_flows(others).values()))
 
 
 @pytest.mark.parametrize(

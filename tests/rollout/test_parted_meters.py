@@ -8,6 +8,7 @@ from tasuki.rollout import Build
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, idle
+from tests.support.known_issues import expect_once_mended, known_issue
 
 BUCKETS = f"{BUCKETS_PREFIX}m"
 
@@ -47,3 +48,10 @@ def test_each_token_of_a_parted_meter_is_spent_at_most_once_on_each_side():
     cluster, before = parted()
     spent = Counter(cluster.promises.seen[f"a:{BUCKETS}"][before:])
     assert max(spent.values()) == 2
+
+
+@known_issue("Each side of a partition goes on with all the tokens, so that no packet waits.")
+def test_no_token_of_a_parted_meter_is_spent_twice():
+    cluster, before = parted()
+    spent = Counter(cluster.promises.seen[f"a:{BUCKETS}"][before:])
+    expect_once_mended(max(spent.values()) == 1)

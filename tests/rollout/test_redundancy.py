@@ -139,3 +139,11 @@ def test_a_deployment_that_a_drain_has_left_one_copy_stays_degraded_during_anoth
     assert cluster.submit("b", "x", blocks=1, copies=1, pps=1) is None
     cluster.until(lambda: cluster.situation.admin_state("z") is AdminState.REPROGRAMMING)
     assert health_of(cluster.situation, cluster.deployment("a")).grade == "degraded"
+
+
+@known_issue("A drain of links moves no register's holder.")
+def test_a_drain_of_the_last_links_of_a_registers_holder_is_accepted_if_other_switches_have_room():
+    cluster = Scenario(tiny(TWO_WAYS + " xr99 yr99 xs99 ys99", "pqrs"))
+    cluster.deploy("a", "X", pps=1)
+    owner = hosts(cluster, "a")[0]
+    expect_once_mended(not try_draining_links(cluster, f"{owner}x", f"{owner}y").reasons)

@@ -2,6 +2,7 @@
 
 from tasuki.rollout import KEPT_EVENTS, State
 from tasuki.rollout.model.state import KEPT_WRITE_EVENTS, WRITE_EVENT, TimelineEvent
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def test_a_flood_of_events_pushes_out_only_its_own_oldest():
@@ -68,3 +69,12 @@ def test_routine_events_win_their_tenant_no_larger_share():
         state.record(TimelineEvent(0, "live", "", "busy.app@1"))
         state.record(TimelineEvent(0, "detoured", "", "busy.app@1"))
     assert sum(event.deployment == "quiet.app@1" for event in state.events.values()) > KEPT_EVENTS * 0.49
+
+
+@known_issue("Only routine events give way to their owner's others.")
+def test_a_flapping_link_pushes_out_no_other_event_of_its_deployment():
+    state, live = State(), TimelineEvent(0, "live", "", "a@1")
+    state.record(live)
+    for at_s in range(KEPT_EVENTS):
+        state.record(TimelineEvent(at_s, "stranded", "", "a@1"))
+    expect_once_mended(live in state.events.values())

@@ -9,6 +9,7 @@ from tasuki import p4, stock
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Service
 from tasuki.stock.rows import TableRoom, TableRows
+from tests.support.known_issues import KnownIssueError, known_issue
 from tests.support.programs import replicating, samples
 
 ONE, PLAIN = p4.Const(1), samples.running()
@@ -89,3 +90,12 @@ def test_groups_are_refused_unless_two_versions_of_them_fit_and_can_be_replaced(
             rows.require_room(changes := rows.first_rows(groups(64, 1000 * revision).of("t")))
             rows.apply(revision, changes)
     assert room.calls.taken == 4 * 256 * 64
+
+
+@known_issue("The linked program has no place for copies or further passes.")
+@pytest.mark.parametrize("feature", ["multicast", "clones", "further passes"])
+def test_copies_and_further_passes_can_run_on_a_stock_switch(feature):
+    try:
+        stock.link({"first": PLAIN, "second": REFUSED[feature]})
+    except UnsupportedError as refusal:
+        raise KnownIssueError from refusal
