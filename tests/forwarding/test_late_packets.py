@@ -240,3 +240,30 @@ def test_packets_that_are_stuck_beyond_an_owner_are_late_if_it_passes_later_ones
     scene.run()
     assert arrivals(scene) == [1, 2, 0]
     assert scene.counts("tenant") == {"entered": 3, "delivered": 3, "late": 1}
+
+
+@known_issue("No node knows of the packets that are beyond a hop when it fails.")
+def test_a_packet_in_flight_beyond_a_failing_hop_keeps_its_order_or_is_counted_as_late():
+    scene = Scene(stateless(1))
+    send(scene)
+    run_without(scene, ("b", "east"))
+    scene.cut("a", "b")
+    send(scene)
+    run_without(scene, ("b", "east"))
+    scene.run()
+    ticks(scene, 2)
+    assert sorted(arrivals(scene)) == [0, 1]
+    expect_once_mended(arrivals(scene) == [0, 1] or scene.counts("tenant").get("late") == 1)
+
+
+@known_issue("A port whose holds are full cannot make its sources wait.")
+def test_a_port_keeps_its_order_although_its_holds_are_full(monkeypatch):
+    monkeypatch.setattr("tasuki.forwarding.machine.traffic.holds.MOST_HELD_BYTES", 4000)
+    scene = resumed_by_way_of_c()
+    for _ in range(200):
+        send(scene)
+        scene.run()
+    scene.resume("c")
+    scene.run()
+    assert sorted(arrivals(scene)) == list(range(202))
+    expect_once_mended(arrivals(scene) == list(range(202)))

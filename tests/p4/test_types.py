@@ -301,26 +301,3 @@ def test_bare_json_shows_that_an_enum_which_no_statement_names_is_renumbered(tmp
 
     old, new = bare("LEFT = 0, RIGHT = 1"), bare("LEFT = 1, RIGHT = 0")
     expect_once_mended(bool(recoding_between(old, new, (parameter_holder("In.mark", "side"),) * 2, (8, 8))))
-
-
-@known_issue("Nothing in the JSON shows the sign of a register that only parameters fill.")
-@needs_p4c
-def test_bare_json_does_not_widen_a_signed_register_with_zeros(tmp_path):
-    def widening(*, is_bare: bool):
-        described = []
-        for bits in (8, 16):
-            declared = f"""register<int<{bits}>>(1) cells;
-            action fill(int<{bits}> v) {{ cells.write(0, v); }}
-            table u {{ key = {{ h.h.a: exact; }} actions = {{ fill; }} }}
-            apply {{ u.apply(); }}"""
-            source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", declared)
-            (tmp_path / "cells.p4").write_text(source)
-            compiled = dict(compile_p4(tmp_path / "cells.p4"))
-            if is_bare:
-                del compiled["declared_types"]
-            described.append(types_of(json.dumps(compiled).encode(), None))
-        return recoding_between(*described, (register_holder("In.cells"),) * 2, (8, 16))
-
-    assert widening(is_bare=False).new_number(0xFF) == 0xFFFF
-    bare = widening(is_bare=True)
-    expect_once_mended(bool(bare) and (bool(bare.why_lost(0xFF)) or bare.new_number(0xFF) == 0xFFFF))

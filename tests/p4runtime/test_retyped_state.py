@@ -12,6 +12,7 @@ from tasuki.errors import TasukiError
 from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import submit, undo, write
 from tests.p4runtime.test_meanings import MARK, RATES, ROW_KEY, Lab, Stored
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.p4runtime import MODIFY
 from tests.support.programs import consts, valued
 from tests.support.programs.retyped import BARE, CODES, PLAIN, SOURCE, VALUED, WITH_P4INFO, Variant, edited
@@ -301,3 +302,10 @@ def test_no_row_is_written_with_a_consts_value_while_a_pause_holds_its_change(ne
     write(switch, insert=[classing(1, 7)])
     with pytest.raises(TasukiError, match="an enum that has changed"):
         write(switch, insert=[classing(2, 2)])
+
+
+@known_issue("Bare JSON does not tell a plain `const` from an enum's member.")
+def test_a_plain_const_may_change_although_a_written_row_has_its_value(new_switch):
+    switch = new_switch(**with_consts("plain_const", is_edited=False))
+    write(switch, insert=[classing(1, 2), routing(1)])
+    expect_once_mended(not losses(switch, **with_consts("plain_const", is_edited=True)))

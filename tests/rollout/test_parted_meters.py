@@ -7,6 +7,7 @@ from tasuki.p4 import BUCKETS_PREFIX
 from tasuki.rollout import Build
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines, nodes_of
+from tests.rollout.test_lone_holders import three_hosts
 from tests.rollout.test_partitions import cut_off, idle
 from tests.support.known_issues import expect_once_mended, known_issue
 
@@ -55,3 +56,25 @@ def test_no_token_of_a_parted_meter_is_spent_twice():
     cluster, before = parted()
     spent = Counter(cluster.promises.seen[f"a:{BUCKETS}"][before:])
     expect_once_mended(max(spent.values()) == 1)
+
+
+def spends_a_token_twice(seed: int) -> bool:
+    """Kills the owner. The seed changes the order of the nodes' turns, and the moment."""
+    cluster = Metered(three_hosts())
+    cluster.deploy("a", "X", blocks=1, pps=1)
+    cluster.rng.seed(seed)
+    cluster.promises.histories.show = lambda _: None
+    owner, _ = cluster.leader.state.current("a").routing.holders[f"a:{BUCKETS}"]
+    with cluster.stalled():
+        cluster.wait(1 + seed / 10)
+        cluster.fail_node(owner, "kill", 30)
+        cluster.wait(3)
+    met, tokens = cluster.promises.met[f"a:{BUCKETS}"], cluster.promises.seen[f"a:{BUCKETS}"]
+    assert any(packet.delivered for packet in met[-5:])
+    spent = Counter(token for packet, token in zip(met, tokens, strict=True) if packet.delivered)
+    return max(spent.values()) > 1
+
+
+@known_issue("A packet does not wait until the standby knows of its token.")
+def test_no_token_is_spent_again_after_a_kill():
+    expect_once_mended(not any(map(spends_a_token_twice, range(48))))

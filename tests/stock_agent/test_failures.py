@@ -10,6 +10,7 @@ import pytest
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tests.stock_agent.numbering import NAME, Numbering
 from tests.support.cluster import RACKS
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.stock import LABS
 from tests.support.waiting import eventually
 
@@ -128,3 +129,10 @@ def test_a_sleeping_agent_has_the_state_of_its_switch(rig):
     name, directory = next(iter(rig.fabric.switches)), rig.cluster.directory()
     with closing(ProcessStates(directory)) as states:
         pause_the_switch(rig, name, lambda: eventually(lambda: states.of(name) is ProcessState.STOPPED))
+
+
+@known_issue("A register on a stock switch has no log and no standby.")
+@pytest.mark.parametrize("new_lab", LABS[:1], indirect=True)
+def test_a_register_outlasts_a_crash_of_its_owners_agent(rig):
+    _, losses = outlast(rig, kill_the_agent, "owner")
+    expect_once_mended(not losses)
