@@ -19,6 +19,7 @@ from tasuki.rollout.hardware.machines import may_be_removed
 from tasuki.rollout.model.records import MachineRecord
 from tasuki.software import THIS_SOFTWARE
 from tests.support.cluster import FABRIC
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 @pytest.fixture(scope="module")
@@ -90,3 +91,11 @@ async def test_a_removed_machine_is_refused_although_another_has_its_name(first)
     said = api.MachineReport(software=agent._SOFTWARE, layout=first.layout)
     with pytest.raises(ConflictError, match=api.REMOVED_MACHINE):
         await report_machine("c2", said, SimpleNamespace(server=SimpleNamespace(settings=settings)))
+
+
+@known_issue("The store knows a machine only by its name.")
+def test_an_orchestrator_of_a_removed_machine_does_not_lead_although_another_has_its_name(first):
+    again = membership.with_machine(membership.without_machine(first, "c2"), "c2", "127.0.0.9")
+    record = MachineRecord(THIS_SOFTWARE, layout=again.layout, changed_s=1.0)
+    assert may_be_removed(State(machines={"a": record}), "c2", first.layout)
+    expect_once_mended(may_be_removed(State(machines={"a": record, "c2": record}), "c2", first.layout))

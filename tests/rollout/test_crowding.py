@@ -21,7 +21,6 @@ from tests.rollout.test_partitions import progress
 from tests.rollout.test_time import delay_jobs
 from tests.simulator.control import Leader
 from tests.support.cluster import program
-from tests.support.known_issues import expect_once_mended, known_issue
 
 SERVICE = Service((Port(1, "pod0-rack0", 1), Port(2, "pod1-rack0", 2)), (Demand(1, 2, 100, 256),))
 
@@ -194,17 +193,3 @@ def test_an_edit_that_just_fits_its_own_hosts_is_placed_whatever_the_order_of_it
     serving = old, place(world.network, old, others)
     placement = place(world.network, new, others, previous=serving, serving=serving)
     assert not gate(world.fabric, new, placement, others, serving=serving)
-
-
-@known_issue("A drain does not wait for a spare whose room others have yet to leave.")
-def test_a_drain_leaves_two_copies_if_the_spare_has_room_once_others_have_moved():
-    world = packed_in_pairs([9, 3, 6, 6, *[9] * 13])
-    drained = min(world.leader.state.target(world.deployment("a")).switches)
-
-    def copies() -> int:
-        return len(set(world.leader.state.current("a").hosts[0]) - {drained})
-
-    drain_a_host_of(world, "a", within_s=30)
-    copies_at_the_grant = copies()
-    world.until(lambda: copies() == 2)
-    expect_once_mended(copies_at_the_grant == 2)

@@ -13,7 +13,6 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_cornered_segments import hosts
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
-from tests.rollout.test_route_entries import with_entries
 from tests.support.known_issues import expect_once_mended, known_issue
 
 TWO_WAYS = "wx99 wy99 xp99 yp99 xq99 yq99 xe99 ye99"
@@ -140,27 +139,3 @@ def test_a_deployment_that_a_drain_has_left_one_copy_stays_degraded_during_anoth
     assert cluster.submit("b", "x", blocks=1, copies=1, pps=1) is None
     cluster.until(lambda: cluster.situation.admin_state("z") is AdminState.REPROGRAMMING)
     assert health_of(cluster.situation, cluster.deployment("a")).grade == "degraded"
-
-
-@known_issue("A drain of links moves no register's holder.")
-def test_a_drain_of_the_last_links_of_a_registers_holder_is_accepted_if_other_switches_have_room():
-    cluster = Scenario(tiny(TWO_WAYS + " xr99 yr99 xs99 ys99", "pqrs"))
-    cluster.deploy("a", "X", pps=1)
-    owner = hosts(cluster, "a")[0]
-    expect_once_mended(not try_draining_links(cluster, f"{owner}x", f"{owner}y").reasons)
-
-
-@pytest.mark.parametrize(
-    "route_entries",
-    [16, pytest.param(2, marks=known_issue("Backups are judged by the graph, not by routes."))],
-)
-def test_a_drain_that_is_granted_leaves_a_backup_within_min_copies(route_entries):
-    """Packets run from p or q by way of m or n. Without m, only o can back n up."""
-    made = fabric("pm9 qm9 pn9 qn9 po9 qo9", "pq", from_rack="pq", to_rack="mno")
-    cluster = Scenario(with_entries(made, o=route_entries))
-    cluster.deploy("a", "x", min_copies=2, pps=1)
-    assert health_of(cluster.situation, cluster.deployment("a")).grade == "healthy"
-    is_granted = drain(cluster, ["m"]).state == "ready"
-    cluster.wait(3)
-    reasons = {reason.code for reason in health_of(cluster.situation, cluster.deployment("a")).reasons}
-    expect_once_mended(not is_granted or "single_failure" not in reasons)

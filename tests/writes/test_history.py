@@ -9,6 +9,7 @@ from tasuki.rollout.view.route_jobs import RouteBatch
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.writes import TABLES, WritingWorld
+from tests.support.known_issues import expect_once_mended, known_issue
 
 MOST_BYTES = 9000
 
@@ -63,3 +64,18 @@ def test_no_packet_is_too_late_amid_edits_drains_and_failures(seed):
     world = Forgetful.of(seed)
     world.run()
     assert not any(each["too_late"] for each in packet_counts(world.leader.state).values())
+
+
+@known_issue("A leader counts only the history that was written in its own term.")
+def test_a_full_history_is_full_for_the_next_leader_too():
+    cluster = Rewriting(small_clos(pods=3))
+    cluster.deploy("a", "xy", blocks=8, copies=1)
+    _, [second] = cluster.leader.state.current("a").hosts
+    SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    cluster.wiring.long_silent.add(second)
+    cluster.wiring.cut |= {frozenset((second, each)) for each in cluster.fabric.neighbours[second]}
+    cluster.rewrite("a", 13)
+    assert cluster.leader.writer.has_full_history("a")
+    cluster.leader = cluster.leader_type(cluster)
+    cluster.leader.open("a")
+    expect_once_mended(cluster.leader.writer.has_full_history("a"))

@@ -6,4 +6,6 @@
 
 **Cause,** by reading. A route must have every segment, and each steered shard is one. So the leader strands all pairs of ports (`place/routes/reasons.py`).
 
+**Test.** `test_the_flows_of_one_steered_shard…` in `tests/rollout/test_open_losses.py`, which is expected to fail.
+
 No fix has been tried. One needs routes that drop only at the fork to the lost shard.
