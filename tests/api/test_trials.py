@@ -21,6 +21,7 @@ from tasuki.inputs import entries_from_commands
 from tests.inputs.test_command_files import DEFAULT_GROUP, SPREAD_FRAMES
 from tests.support import commands
 from tests.support.cluster import DEPTH, RACKS, body, entries, running_rig
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 from tests.trial import firewall
@@ -116,6 +117,25 @@ def test_apply_warns_of_what_it_leaves_out_and_a_traced_test_expects_no_timestam
     traced = tasuki(rig, "trace", "stamps", "--port", 1, "--frame", MARKED.hex(), "--as-test", "-o", "json")
     tests = [json.loads(traced.stdout)]
     assert not rig.client.plan("stamps", body(vni, program=program, entries={}, tests=tests)).reasons
+
+
+@known_issue("A test starts from the presets, and a trace from the present cells.")
+def test_a_traced_test_passes_although_the_port_comes_from_a_register(rig):
+    """The first packet leaves by port 1, and all later ones by port 2."""
+    turning = samples.running(
+        p4.ReadRegister(samples.OUT, "cells", p4.Const(0)),
+        p4.Assign(p4.EGRESS_SPEC, p4.op("+", samples.OUT, p4.Const(1))),
+        p4.WriteRegister("cells", p4.Const(0), p4.Const(1)),
+    )
+    keys, vni = {"program": json.loads(p4.dump_program(turning)), "entries": {}}, rig.vni()
+    rig.client.wait_until_live("turns", rig.client.apply("turns", body(vni, **keys)).version)
+    packet = api.TraceRequest(port=1, frame=MARKED.hex())
+    rig.client.send_packet("turns", packet)
+    eventually(lambda: rig.client.trace("turns", packet).out_port == 2)
+    traced = tasuki(rig, "trace", "turns", "--port", 1, "--frame", MARKED.hex(), "--as-test", "-o", "json")
+    reasons = rig.client.plan("turns", body(vni, **keys, tests=[json.loads(traced.stdout)])).reasons
+    assert {reason.code for reason in reasons} <= {"test_failed"}
+    expect_once_mended(not reasons)
 
 
 def test_a_default_group_is_listed_and_lasts_through_an_edit(rig):

@@ -309,3 +309,13 @@ def test_a_plain_const_may_change_although_a_written_row_has_its_value(new_switc
     switch = new_switch(**with_consts("plain_const", is_edited=False))
     write(switch, insert=[classing(1, 2), routing(1)])
     expect_once_mended(not losses(switch, **with_consts("plain_const", is_edited=True)))
+
+
+@known_issue("A table is known only by its name.")
+def test_written_rows_follow_a_table_that_is_only_renamed(new_switch):
+    switch = new_switch(**(keys := with_consts("plain_const", is_edited=False)))
+    write(switch, insert=[routing(7)])
+    renamed = json.loads(json.dumps(keys).replace("In.routes", "In.ways"))
+    refused = losses(switch, **renamed)
+    assert refused in ([], [("data_loss", "In.routes")])
+    expect_once_mended(not refused)
