@@ -11,16 +11,25 @@ from tasuki.errors import QuotaError
 from tasuki.store import Backup, campaign, open_store, read_ledger, repair, restore
 from tasuki.store.records import compress_now
 from tasuki.values.digests import digest
+from tests.store import shared_disk
 from tests.store.test_own_etcd import MIB, own_etcd
 
 OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
 
 
-def test_a_leader_lasts_through_all_that_a_small_disk_admits(tmp_path):
+def run_with_own_mounts(module, *arguments):
     if not shutil.which("unshare") or subprocess.run([*OWN_MOUNTS, "true"], check=False).returncode:
         pytest.skip("this user may not mount a file system")
-    command = [*OWN_MOUNTS, sys.executable, "-m", "tests.store.small_disk", tmp_path, "0", "200"]
-    subprocess.run(command, check=True, timeout=120)
+    subprocess.run([*OWN_MOUNTS, sys.executable, "-m", module, *arguments], check=True, timeout=120)
+
+
+def test_a_leader_lasts_through_all_that_a_small_disk_admits(tmp_path):
+    run_with_own_mounts("tests.store.small_disk", tmp_path, "0", "200")
+
+
+@pytest.mark.parametrize("case", shared_disk.CASES)
+def test_the_reserve_neither_goes_to_other_files_nor_starves_them(tmp_path, case):
+    run_with_own_mounts("tests.store.shared_disk", tmp_path, case)
 
 
 async def test_a_restore_or_a_repair_that_lacks_room_leaves_the_leader_in_place(tmp_path):

@@ -27,6 +27,7 @@ _LOCK_TIMEOUT_S = 1.0
 _PASSING_ERRORS = tuple(
     f"SQLITE_{name}" for name in ("BUSY", "LOCKED", "IOERR", "FULL", "CANTOPEN", "READONLY", "PROTOCOL")
 )
+_FULL_DISK_ERRORS = ("SQLITE_FULL", "SQLITE_IOERR_WRITE", "SQLITE_IOERR_SHMSIZE")
 _VACUUMED_AT_ONCE_PAGES = 128
 _LOGS_BYTES = (4 << 20) + sqlite_mark.MOST_BYTES + 2 * MAX_WRITE_BYTES
 """The most that the log and the mark take. SQLite begins its log again after a thousand pages."""
@@ -71,7 +72,6 @@ class SqliteStore:
         is_marked = bool(write.puts or write.deletes)  # A lost heartbeat is no loss.
 
         def transaction(database: sqlite3.Connection) -> bytes | None:
-            self._reserve.give_what_a_write_needs()
             checkpointed = self._checkpoint_if_due(database) if is_marked else None
             with database:
                 database.execute("BEGIN IMMEDIATE")
@@ -110,7 +110,6 @@ class SqliteStore:
         """Other calls go in between."""
 
         def vacuum_some(database: sqlite3.Connection) -> bool:
-            self._reserve.give_what_a_write_needs()
             database.executescript(f"PRAGMA incremental_vacuum({_VACUUMED_AT_ONCE_PAGES})")
             return bool(database.execute("PRAGMA freelist_count").fetchone()[0])
 
@@ -136,8 +135,9 @@ class SqliteStore:
     def _run_in_thread(self, work: Callable[[sqlite3.Connection], T]) -> T:
         try:
             if self._connection is None:
-                self._connection = self._connect()
-            outcome = work(self._connection)
+                with self._reserve.lent():
+                    self._connection = self._connect()
+            outcome = self._with_room(self._connection, work)
             # SQLite goes on writing to a file that has been deleted, where no later process would look.
             if self._identify_files() != self._files:
                 raise FileNotFoundError("its files have been deleted or replaced")
@@ -149,13 +149,31 @@ class SqliteStore:
             self._disconnect()
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
 
+    def _with_room(self, database: sqlite3.Connection, work: Callable[[sqlite3.Connection], T]) -> T:
+        """Repeat work that a full disk has rolled back: after a checkpoint, and then with the reserve too.
+
+        After a checkpoint the log is written in place, which is all that a heartbeat needs.
+        """
+
+        def after_a_checkpoint() -> T:
+            database.execute("PRAGMA wal_checkpoint(PASSIVE)")
+            return work(database)
+
+        for attempt in (lambda: work(database), after_a_checkpoint):
+            try:
+                return attempt()
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorname not in _FULL_DISK_ERRORS:
+                    raise
+        with self._reserve.lent():
+            return after_a_checkpoint()
+
     def _connect(self) -> sqlite3.Connection:
         """Open the database. A database that has vanished is not created anew: only a restore may do that."""
         url = f"{self._path.absolute().as_uri()}?mode={'rw' if self._files else 'rwc'}"
         marked = self._mark.read_before_opening()
         if not self._files:
             create_for_folders_owner(self._path)
-        self._reserve.give_what_a_write_needs()
         self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)
         if not self._files:
             _require_integrity(self._connection, self._path)

@@ -1,15 +1,22 @@
-"""Holds some of SQLite's disk, so that a leader can still act once other files have filled the rest."""
+"""Holds some of SQLite's disk, so that a leader can still act once other files have filled the rest.
+
+Room that is free on a full disk goes to whichever file grows next. So the reserve is lent only to a write
+that has failed without it, and takes back at once what that write has left.
+"""
 
 import os
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from tasuki.system.private_files import create_for_folders_owner
 
 _MOST_BYTES = 12 << 20
-_LEFT_FREE_BYTES = 3 << 20
+_LEFT_TO_OTHERS_BYTES = 32 << 20
+"""The switches' registers may be on the same disk, and each switch's log of them takes over 4 MB."""
+_LENT_BYTES = 3 << 20
 """Enough for one transaction, in the log and in the mark, and for the checkpoint before it."""
 
 
@@ -20,26 +27,38 @@ class SqliteReserve:
 
     def take_what_is_spare(self) -> None:
         with suppress(OSError):
-            if (wanted_bytes := self._affordable_bytes()) > size_of(self.file):
+            spare_bytes = self._free_bytes() - _LEFT_TO_OTHERS_BYTES
+            if spare_bytes > 0 and (held_bytes := size_of(self.file)) < _MOST_BYTES:
                 create_for_folders_owner(self.file)
-                with self._opened() as file:
-                    self._is_ours = True
-                    os.posix_fallocate(file.fileno(), 0, wanted_bytes)
+                self._is_ours = True
+                self._grow_to(min(_MOST_BYTES, held_bytes + spare_bytes))
 
-    def give_what_a_write_needs(self) -> None:
+    @contextmanager
+    def lent(self) -> Iterator[None]:
+        """Have enough of the disk free for one transaction, as far as the reserve goes."""
+        held_bytes = size_of(self.file)
         with suppress(OSError):
-            if (wanted_bytes := self._affordable_bytes()) < size_of(self.file):
+            if (lacking_bytes := _LENT_BYTES - self._free_bytes()) > 0:
                 with self._opened() as file:
-                    file.truncate(wanted_bytes)
+                    file.truncate(max(0, held_bytes - lacking_bytes))
+        try:
+            yield
+        finally:
+            with suppress(OSError):
+                self._grow_to(min(held_bytes, size_of(self.file) + self._free_bytes()))
 
     def close(self) -> None:
         if self._is_ours:
             with suppress(OSError):
                 self.file.unlink()
 
-    def _affordable_bytes(self) -> int:
-        spare_bytes = size_of(self.file) + shutil.disk_usage(self.file.parent).free - _LEFT_FREE_BYTES
-        return max(0, min(_MOST_BYTES, spare_bytes))
+    def _grow_to(self, size_bytes: int) -> None:
+        if size_bytes > (held_bytes := size_of(self.file)):
+            with self._opened() as file:
+                os.posix_fallocate(file.fileno(), held_bytes, size_bytes - held_bytes)
+
+    def _free_bytes(self) -> int:
+        return shutil.disk_usage(self.file.parent).free
 
     def _opened(self) -> BinaryIO:
         return os.fdopen(os.open(self.file, os.O_WRONLY | os.O_NOFOLLOW), "wb")

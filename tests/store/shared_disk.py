@@ -1,0 +1,51 @@
+"""SQLite's store beside other files on a small disk.
+
+It mounts a file system, so give it a namespace: unshare -rm python -m tests.store.shared_disk FOLDER CASE
+"""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from tasuki.emulator.node.register_log.files import RING_BYTES
+from tasuki.store import open_store
+from tasuki.store.backends.interface import StoreWrite
+
+
+def mount(disk: Path, size: str) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk], check=True)
+
+
+def fill(file: Path) -> None:
+    with contextlib.suppress(OSError), file.open("ab", buffering=0) as opened:
+        while True:
+            opened.write(bytes(1 << 16))
+
+
+async def a_file_keeps_growing(disk: Path) -> None:
+    mount(disk, "64m")
+    async with open_store(f"sqlite:{disk / 'store.db'}") as store:
+        await store.compact()
+        head, written = None, {}
+        for number in range(600):
+            fill(disk / "other")
+            puts = {f"key{number}": os.urandom(400_000)} if number % 100 == 99 else {}
+            head = await store.swap("head", head, b"%d" % number, StoreWrite(puts))
+            written |= puts
+        assert {key: await store.get(key) for key in written} == written
+
+
+async def registers_need_the_last_room(disk: Path) -> None:
+    mount(disk, "16m")
+    async with open_store(f"sqlite:{disk / 'store.db'}") as store:
+        await store.compact()
+        (disk / "rings").write_bytes(bytes(3 * RING_BYTES))
+
+
+CASES = {each.__name__: each for each in (a_file_keeps_growing, registers_need_the_last_room)}
+
+if __name__ == "__main__":
+    asyncio.run(CASES[sys.argv[2]](Path(sys.argv[1])))
