@@ -557,6 +557,22 @@ def test_a_store_that_has_not_been_through_a_backup_takes_neither_its_cells_nor_
     assert state.totals["a"].register_losses  # Nobody knows whether those cells were used again.
 
 
+def test_a_later_backup_brings_its_cells_back_after_an_earlier_one_has_undone_a_deletion():
+    cluster, first = counting_cluster(), lineage.new_stretch({}, after_commit=0)
+    stop(cluster)
+    counted = cluster.leader.state
+    unused = counted.draft()
+    unused.saved_cells = {}
+    earlier, later, deleted = (
+        Backup(1, schema.migration({}) | ledger.changes(State(), state) | first, [], last_commit=commit)
+        for commit, state in enumerate([unused, counted, State(serial=counted.serial)])
+    )
+    stored = deleted.values
+    for copy in (earlier, earlier, later):
+        stored = recovery.ledger_after_restore(copy, cluster.fabric, stored)
+    assert ledger.load_state(stored).saved_cells == counted.saved_cells != {}
+
+
 def test_a_restore_of_an_earlier_and_then_a_later_backup_takes_back_no_cell():
     cluster, first = counting_cluster(), lineage.new_stretch({}, after_commit=0)
     copies = []

@@ -46,6 +46,12 @@ def test_counts_that_left_their_switch_since_the_backup_are_kept_once(cluster):
     assert after_a_restore(cluster, saved, latest) == ({0: 106}, 0)
 
 
+def test_losses_that_were_booked_since_the_backup_stay_booked(cluster):
+    saved, latest = (counted(cluster, on_the_switch={0: 10}, retired={}) for _ in range(2))
+    latest.totals["a"] = replace(latest.totals["a"], counter_losses=2)
+    assert after_a_restore(cluster, saved, latest) == ({0: 10}, 2)
+
+
 def test_a_cell_that_a_controller_has_reset_stays_reset(cluster):
     saved = counted(cluster, on_the_switch={0: 10}, retired={})
     latest = counted(cluster, on_the_switch={0: 12}, retired={0: -11})

@@ -188,3 +188,5 @@ class Totals:
     """By stream, the packet-outs that wait in the leader for their rack, and that no relay would resend."""
     packet_out_senders: Mapping[str, bool] = field(default_factory=dict)
     """For each open stream that has sent a packet-out, whether it comes through a relay."""
+    wound_back_at: int = 0
+    """The serial at which a restore last gave its registers a backup's cells."""

@@ -25,7 +25,7 @@ from tasuki.rollout.view.situation import Situation
 def going_on(saved: State, latest: State | None, *, is_restored_since: bool) -> set[str]:
     """Name the deployments that go on. `latest` is the state that is replaced, if the backup is its past.
 
-    If an earlier backup has been restored since, any cells that it wound back were booked as a loss.
+    If an earlier backup has been restored since, cells that it wound back no longer follow from this one's.
     """
     if latest is None:
         return set()
@@ -33,12 +33,16 @@ def going_on(saved: State, latest: State | None, *, is_restored_since: bool) -> 
         name
         for name in saved.deployments.keys() & latest.deployments.keys()
         if _goes_on(name, saved, latest)
-        and not (is_restored_since and _losses(name, saved) != _losses(name, latest))
+        and not (is_restored_since and _wound_back_at(name, saved) != _wound_back_at(name, latest))
     }
 
 
-def _losses(name: str, state: State) -> int:
-    return state.totals.get(name, Totals()).register_losses
+def _wound_back_at(name: str, state: State) -> int:
+    return state.totals.get(name, Totals()).wound_back_at
+
+
+def _note_wound_back(name: str, state: State, serial: int) -> None:
+    state.totals[name] = replace(state.totals.get(name, Totals()), wound_back_at=serial)
 
 
 def _goes_on(name: str, saved: State, latest: State) -> bool:
@@ -58,6 +62,7 @@ def go_on(situation: Situation, name: str, latest: State) -> None:
     """Give a restored deployment its latest registers. Their members may be running, silent or ended."""
     state, replaced = situation.state, latest.current(name)
     deployment = state.deployments[name]
+    _note_wound_back(name, state, _wound_back_at(name, latest))
     if _serving_version(state, deployment) != _serving_version(latest, latest.deployments[name]):
         # The earlier version would cast the cells to its own shape, and set its own presets.
         situation.update_deployment(deployment, serving=deployment.target, interim=None)
@@ -88,6 +93,7 @@ def book_wound_back(situation: Situation, deployment: Deployment, latest: State 
     Whatever cells the backup has are used all the same, since they are nearer to the truth than none.
     """
     state, name = situation.state, deployment.id
+    _note_wound_back(name, state, state.serial)
     lost = in_switches(state, name)
     lost |= {
         each for each in registers_of(state, deployment) if not latest or _has_changed(each, state, latest)
