@@ -11,6 +11,7 @@ import shutil
 import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -159,7 +160,7 @@ class SqliteStore:
             database.execute("PRAGMA wal_checkpoint(PASSIVE)")
             return work(database)
 
-        for attempt in (lambda: work(database), after_a_checkpoint):
+        for attempt in (partial(work, database), after_a_checkpoint):
             try:
                 return attempt()
             except sqlite3.OperationalError as error:
