@@ -11,7 +11,7 @@ from tasuki.control.tenants.auditing import MOST_LISTED_DOCUMENTS
 from tasuki.errors import ForbiddenError, QuotaError
 from tasuki.rollout import State
 from tasuki.rollout.model.records import NamedToken
-from tasuki.rollout.operations.reverting import keep_history
+from tasuki.rollout.operations.reverting import keep_tokens_ended
 from tests.api.test_entries import row
 from tests.support.cluster import body
 from tests.support.waiting import eventually
@@ -140,10 +140,19 @@ def test_bad_input_makes_no_token(rig, acme, path, wanted, status):
     assert rig.client.tokens() == []
 
 
-def test_a_restore_brings_no_removed_token_back():
+def test_a_key_that_removed_one_token_is_not_taken_for_anothers_removal(rig, acme):
+    made(acme, "ci")
+    token, headers = made(rig.client, "ci"), {"Idempotency-Key": "removal"}
+    assert rig.http().delete("/v1/tokens/ci?tenant=acme", headers=headers).status_code == 204
+    assert rig.http().delete("/v1/tokens/ci?tenant=operator", headers=headers).status_code == 422
+    assert status_for(rig, token) == 200
+
+
+@pytest.mark.parametrize("knows", [True, False])
+def test_a_restore_brings_no_removed_token_back(knows):
     backup = State()
     backup.named_tokens["operator/ci"] = NamedToken("a", "b", "write", "operator", 0.0)
-    keep_history(backup, State(), is_later=True, now_s=1.0)
+    keep_tokens_ended(backup, State(), knows_what_followed=knows, are_vouched_for=False, now_s=1.0)
     assert not backup.named_tokens
 
 

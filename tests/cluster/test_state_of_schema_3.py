@@ -67,7 +67,9 @@ def test_a_folder_that_a_crash_left_reports_that_its_counters_have_lost_counts(t
 def test_a_backup_is_restored(tmp_path):
     with running_rig(tmp_path) as rig:
         assert (
-            tasuki("store", "restore", WRITTEN / "running.backup", "--state", tmp_path, "--yes").returncode
+            tasuki(
+                "store", "restore", WRITTEN / "running.backup", "--state", tmp_path, "--yes", "--keep-tokens"
+            ).returncode
             == 0
         )
         for name in ("acme.app", "held"):

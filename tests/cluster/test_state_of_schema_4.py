@@ -93,7 +93,9 @@ def test_a_folder_that_a_planned_stop_left_opens_whole(tmp_path):
 
 def test_a_backup_is_restored(tmp_path):
     with running_rig(tmp_path) as rig:
-        restoring = tasuki("store", "restore", WRITTEN / "running.backup", "--state", tmp_path, "--yes")
+        restoring = tasuki(
+            "store", "restore", WRITTEN / "running.backup", "--state", tmp_path, "--yes", "--keep-tokens"
+        )
         assert restoring.returncode == 0
         for name in CELLS:
             rig.client.wait_until_live(name, 1)

@@ -35,9 +35,9 @@ def good_tokens(rig: Rig) -> set[str]:
     return {name for name, token in TOKENS.items() if is_good(token)}
 
 
-def restore_the_backup(rig: Rig) -> str:
+def restore_the_backup(rig: Rig, *options: str) -> str:
     restoring = tasuki(
-        "store", "restore", WRITTEN / "running.backup", "--state", rig.cluster.state.path, "--yes"
+        "store", "restore", WRITTEN / "running.backup", "--state", rig.cluster.state.path, "--yes", *options
     )
     assert restoring.returncode == 0, restoring.stderr
     rig.client.wait_until_live("deleted", 1)
@@ -66,6 +66,8 @@ def test_the_folder_opens_whole_and_its_backup_takes_back_no_token_or_number(tmp
             assert (each.register_losses, each.count_gaps) == (0, 0)
             assert sum(cell.packets for cell in rig.client.counters(each.name).arrays["ingress.seen"]) == 20
         assert good_tokens(rig) == {"acme's second"}
+        with rig.http(TOKENS["acme's second"]) as http:
+            assert {each["deployment"] for each in http.get("/v1/events").json()} == {"acme.app"}
 
         assert "acme.app goes from version 2 to the backup's version 1." in restore_the_backup(rig)
         assert good_tokens(rig) == {"acme's second"}
@@ -74,7 +76,9 @@ def test_the_folder_opens_whole_and_its_backup_takes_back_no_token_or_number(tmp
 
 def test_the_backup_is_restored_to_a_new_store(tmp_path):
     with running_rig(tmp_path) as rig:
-        assert "token that ended after the backup will work again" in restore_the_backup(rig)
+        assert "so none will work" in restore_the_backup(rig)
+        assert not good_tokens(rig)
+        assert "Tenant gone gets back the last token" in restore_the_backup(rig, "--keep-tokens")
         assert good_tokens(rig) == {"acme's first", "gone's"}
         rig.client.resume("held")
         rig.client.wait_until_live("held", 2)

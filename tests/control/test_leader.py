@@ -139,6 +139,26 @@ async def test_a_tenants_token_takes_more_than_the_store_and_the_operators_token
     assert await token_of("acme", 1, "one") != first
 
 
+async def test_a_named_token_expires_by_the_leaders_clock_and_its_end_is_stored(server, http, monkeypatch):
+    def set_time_of_day(ahead_s):
+        clocks = SimpleNamespace(time=lambda: time.time() + ahead_s, monotonic=time.monotonic)
+        monkeypatch.setattr("tasuki.control.leading.leader.time", clocks)
+
+    async def made(name, lifetime_s):
+        token = (await http.put(f"/v1/tokens/{name}", json={"lifetime_s": lifetime_s})).json()["token"]
+        return {"Authorization": f"Bearer {token}"}
+
+    used = await made("used", 1000)
+    await made("unused", 3000)
+    set_time_of_day(2000)
+    assert (await http.get("/v1/caller", headers=used)).status_code == 401
+    assert list(ledger.load_state(await server.leader.term.load()).named_tokens) == ["operator/unused"]
+    set_time_of_day(4000)
+    await until(lambda: not server.leader.state.named_tokens)
+    set_time_of_day(0)
+    assert (await http.get("/v1/caller", headers=used)).status_code == 401
+
+
 async def test_an_operators_token_that_was_refused_stays_ended_whatever_files_the_leader_has(server, http):
     async def accepted_with(*numbers, cluster="ours"):
         keys = Keys((b"secret",), tuple(f"{cluster}{n}" for n in numbers), numbers, cluster)

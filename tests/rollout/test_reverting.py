@@ -1,12 +1,15 @@
-"""Tenants' tokens through any order of changes, backups and restores."""
+"""Tenants' tokens and events through any order of changes, backups and restores."""
 
 from dataclasses import replace
 from random import Random
 
 import pytest
 
-from tasuki.rollout import Tenant
-from tasuki.rollout.intent import tenancy
+from tasuki.control.views.timeline import EventFilter, events
+from tasuki.rollout import State, Tenant
+from tasuki.rollout.intent import tenancy, tokens
+from tasuki.rollout.model.records import NamedToken
+from tasuki.rollout.operations.restoring import restored
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_stops import restore
 
@@ -66,3 +69,49 @@ def test_a_token_that_ended_before_such_ends_were_recorded_stays_ended(is_remove
     world.leader.state.tenant_tokens.clear()
     restore(world, backup)
     assert token_of(world) == ("" if is_removed else "second")
+
+
+def test_after_a_lost_store_no_token_works_until_the_operator_vouches_for_it():
+    world = Scenario(small_clos())
+    give_token(world, "first")
+    monday = world.leader.state
+    give_token(world, "second")
+    tuesday = world.leader.state
+
+    def after(backup: State, latest: State | None, **options: bool) -> State:
+        return restored(backup, world.fabric, after_serial=1000, now_s=world.now_s, latest=latest, **options)
+
+    first = after(monday, None)
+    for state in (first, after(monday, first), after(tuesday, first, is_its_past=False)):
+        assert not state.tenants["acme"].token_sha256
+    for latest in (None, first):
+        vouched_for = after(tuesday, latest, is_its_past=False, keeps_tokens=True)
+        assert vouched_for.tenants["acme"].token_sha256 == "second"
+    assert after(monday, tuesday, keeps_tokens=True).tenants["acme"].token_sha256 == "second"
+
+
+def test_a_leader_whose_clock_is_behind_gives_a_token_no_more_than_its_lifetime():
+    world = Scenario(small_clos())
+    ahead_s = world.now_s + 3600
+    world.change(
+        tokens.add, "operator/ci", NamedToken("a", "b", "read", "operator", ahead_s, ahead_s + 5), ["b"]
+    )
+    world.change(tokens.expire)
+    assert tokens.good(world.leader.state, "operator/ci", ["b"], world.now_s)
+    assert not tokens.good(world.leader.state, "operator/ci", ["b"], world.now_s + 6)
+
+
+def test_a_restored_tenant_sees_its_own_events_and_none_of_a_later_namesakes():
+    def add_a_named_token(name: str) -> None:
+        world.change(tokens.add, f"acme/{name}", NamedToken("a", name, "read", "acme", 0.0), [])
+
+    world = Scenario(small_clos())
+    give_token(world, "first")
+    add_a_named_token("first")
+    backup = world.leader.state
+    world.change(tenancy.remove_tenant, "acme", "operator")
+    give_token(world, "second")
+    add_a_named_token("second")
+    restore(world, backup)
+    seen = events(world.leader.state, "acme", EventFilter(), folded=False)
+    assert [each.message for each in seen] == ["Token acme/first is added, with the role read."]

@@ -29,8 +29,13 @@ _WAIT_FOR_A_LEADER_S = 5.0
 _REMEDY = "Run `tasuki apply --force` on the same deployment, or `tasuki store verify --repair-from BACKUP`."
 _NO_LATER_STORE = (
     "This store does not know what happened after the backup. Any later versions are lost, and their numbers "
-    "will be given again. Any tenant's token that ended after the backup will work again: rotate it."
+    "will be given again."
 )
+_TOKENS_END = (
+    "Any tenant's token or named token may have ended since, so none will work. Make new ones with `tasuki "
+    "tenant rotate` and `tasuki token add`, or pass --keep-tokens if you know that none has ended."
+)
+_TOKENS_ARE_KEPT = "Any token that ended after the backup will work again."
 
 
 @app.command()
@@ -126,6 +131,10 @@ def restore(
         bool,
         typer.Option("--accept-loss", help="With --only: give up cells that the backup has no place for."),
     ] = False,
+    keep_tokens: Annotated[
+        bool,
+        typer.Option("--keep-tokens", help="After a lost store: no token has ended since the backup."),
+    ] = False,
 ) -> None:
     """Replace the store's content with a backup, from either kind of store.
 
@@ -156,7 +165,9 @@ def restore(
     is_moved = bool(claim := blueprint.claim_on_store) and _on_store(
         state, partial(store.belongs_to_another, cluster=claim)
     )
-    ledger_after = partial(recovery.ledger_after_restore, copy, fabric, homes=homes, is_moved=is_moved)
+    ledger_after = partial(
+        recovery.ledger_after_restore, copy, fabric, homes=homes, is_moved=is_moved, keeps_tokens=keep_tokens
+    )
 
     async def replace_content(opened: "Store") -> tuple[Mapping[str, bytes], Mapping[str, bytes]]:
         epoch = await highest_epoch(directory)
@@ -169,7 +180,7 @@ def restore(
         listed = recovery.taken_back(copy, present, restored)
         _list("The restore makes these changes:", listed)
         if not recovery.knows_what_followed(copy, present):
-            typer.echo(_NO_LATER_STORE)
+            typer.echo(f"{_NO_LATER_STORE}\n{_TOKENS_ARE_KEPT if keep_tokens else _TOKENS_END}")
         elif not listed:
             typer.echo("The restore takes back no version, write or tenant.")
         if dry_run:

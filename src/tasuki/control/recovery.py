@@ -114,6 +114,7 @@ def ledger_after_restore(
     *,
     homes: Mapping[str, HomeRecord] | None = None,
     is_moved: bool = False,
+    keeps_tokens: bool = False,
 ) -> dict[str, bytes]:
     """Return the ledger that takes the place of `replaced`. Running nodes see it as a later state.
 
@@ -137,6 +138,7 @@ def ledger_after_restore(
         is_same_store=bool(ours and theirs and ours.identity == theirs.identity),
         is_its_past=bool(ours and theirs and ours.has_had_the_stretch_of(theirs, commit=copy.last_commit)),
         was_its_past=bool(ours and theirs and ours.has_undone(theirs, commit=copy.last_commit)),
+        keeps_tokens=keeps_tokens,
     )
     if homes and not topology:
         serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
@@ -165,10 +167,12 @@ def taken_back(copy: Backup, replaced: Mapping[str, bytes], restored: Mapping[st
 
 
 def knows_what_followed(copy: Backup, replaced: Mapping[str, bytes]) -> bool:
-    """Say whether a ledger is of the backup's own store, and is no old copy of that."""
+    """Say whether a ledger has been through all that the backup holds, if only before another restore."""
     ours, theirs = lineage.of(replaced), lineage.of(copy.values)
-    is_same_store = bool(ours and theirs and ours.identity == theirs.identity)
-    return is_same_store and ledger.serial_of(replaced) >= ledger.serial_of(copy.values)
+    if not (ours and theirs) or ledger.serial_of(replaced) < ledger.serial_of(copy.values):
+        return False
+    commit = copy.last_commit
+    return ours.has_had_the_stretch_of(theirs, commit=commit) or ours.has_undone(theirs, commit=commit)
 
 
 def _heads_that_go_back(

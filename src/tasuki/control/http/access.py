@@ -103,12 +103,13 @@ class RequestContext:
         return self.snapshot.situation or self.leader.situation()
 
     def has_valid_token(self, state: State) -> bool:
+        keyring, now_s = self.directory.keyring, self.leader.now_s
         if page_sessions.is_session(self.token):
-            return page_sessions.caller_with(self.token, state, self.directory.keyring) is not None
+            return page_sessions.caller_with(self.token, state, keyring, now_s) is not None
         if named_tokens.is_named(self.token):
-            return named_tokens.caller_with(self.token, state, self.directory.keyring.keys) is not None
+            return named_tokens.caller_with(self.token, state, keyring.keys, now_s) is not None
         if self.caller.rights is None:
-            return operator_tokens.is_good(self.token, state, self.directory.keyring.keys)
+            return operator_tokens.is_good(self.token, state, keyring.keys)
         tenant = state.tenants.get(self.caller.name)
         return tenant is not None and tenant.token_sha256 == self.caller.rights.token_sha256
 
@@ -203,14 +204,15 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     await operator_tokens.store_ends(leader, keyring.keys)
     situation = leader.situation()
     if not is_session:
-        caller = caller_with(server, situation.state, token)
+        caller = caller_with(server, situation, token)
     elif page_sessions.may_ask(request.method, request.scope["path"]):
-        caller = page_sessions.caller_with(token, situation.state, keyring)
+        caller = page_sessions.caller_with(token, situation.state, keyring, situation.now_s)
     else:
         raise ForbiddenError("The web page's session may only read.")
     if caller is None:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
+        await leader.store_expiries()
         if is_operator(request):
             raise _unknown_token(
                 "A rotation has ended that token. Give this machine the latest cluster file."
@@ -251,11 +253,12 @@ def may_be_known(server: ServerContext, token: str) -> bool:
     return len(token) in lengths or token.startswith(_TENANT_TOKEN_PREFIX) or named_tokens.is_named(token)
 
 
-def caller_with(server: ServerContext, state: State, token: str) -> Requester | None:
+def caller_with(server: ServerContext, situation: Situation, token: str) -> Requester | None:
     """Return the operator or tenant that has this token, or None."""
+    state, keys = situation.state, server.settings.directory.keyring.keys
     if named_tokens.is_named(token):
-        return named_tokens.caller_with(token, state, server.settings.directory.keyring.keys)
-    if operator_tokens.is_good(token, state, server.settings.directory.keyring.keys):
+        return named_tokens.caller_with(token, state, keys, situation.now_s)
+    if operator_tokens.is_good(token, state, keys):
         return Requester(tenancy.OPERATOR)
     hashed = digest(token.encode())
     for name, tenant in state.tenants.items():
@@ -375,10 +378,12 @@ async def identify(
         return None
     sent = await asyncio.to_thread(digest_of_file, body) if isinstance(body, Path) else digest(body)
     path = request.scope["path"]
-    asked = f"{request.method} {path} {sent}"
-    if by_path:
-        key, asked = f"{key}\n{path}", f"{asked} {sorted(request.query_params.multi_items())}"
-    return context.keyed_by(key, digest(asked.encode()), age_s=age_of(request))
+    asked, query = f"{request.method} {path} {sent}", sorted(request.query_params.multi_items())
+    if by_path or query:  # Stored digests of other requests with no query must still match.
+        asked += f" {query}"
+    return context.keyed_by(
+        f"{key}\n{path}" if by_path else key, digest(asked.encode()), age_s=age_of(request)
+    )
 
 
 def age_of(request: Request) -> int:

@@ -13,7 +13,7 @@ from tasuki.control.http.queues import TenantQueues
 from tasuki.control.http.takeover import Takeover
 from tasuki.control.leading.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
-from tasuki.rollout import State
+from tasuki.rollout import Requester
 from tasuki.store import Store
 
 KEPT_REFUSALS = 50
@@ -44,12 +44,16 @@ class ServerContext:
         self.refused_by_leader: dict[str, bool] = {}
         """The leader's last verdict on each operator's token that this machine has, or has seen accepted."""
 
-    def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
+    def note_refusal(self, caller: Requester, refusal: api.Refusal) -> None:
         """Record a refusal. Each tenant has its own list, so no tenant can crowd out another's refusals."""
-        self._refusals[tenant].append(refusal)
+        self._refusals[_identity(caller)].append(refusal)
         self.metrics.refusals.labels(refusal.reasons[0].code).inc()
 
-    def refusals(self, state: State, tenant: str | None) -> list[api.Refusal]:
-        if tenant is not None:
-            return [each for each in self._refusals[tenant] if each.at_s >= state.tenants[tenant].created_s]
+    def refusals(self, caller: Requester) -> list[api.Refusal]:
+        if identity := _identity(caller):
+            return list(self._refusals[identity])
         return sorted((each for kept in self._refusals.values() for each in kept), key=lambda each: each.at_s)
+
+
+def _identity(caller: Requester) -> str | None:
+    return caller.rights.identity(caller.owner) if caller.rights else None

@@ -2,7 +2,6 @@
 
 import hmac
 import re
-import time
 
 from tasuki.control.http import operator_tokens
 from tasuki.errors import ForbiddenError
@@ -31,8 +30,8 @@ def is_named(token: str) -> bool:
     return token.startswith(_PREFIX)
 
 
-def good(state: State, name: str, keys: Keys) -> NamedToken | None:
-    return tokens.good(state, name, operator_tokens.good_digests(state, keys), time.time())
+def good(state: State, name: str, keys: Keys, now_s: float) -> NamedToken | None:
+    return tokens.good(state, name, operator_tokens.good_digests(state, keys), now_s)
 
 
 def caller_of(state: State, name: str, token: NamedToken) -> Requester:
@@ -41,9 +40,9 @@ def caller_of(state: State, name: str, token: NamedToken) -> Requester:
     return Requester(name, owner if rights else None, rights, token.role)
 
 
-def caller_with(text: str, state: State, keys: Keys) -> Requester | None:
+def caller_with(text: str, state: State, keys: Keys, now_s: float) -> Requester | None:
     name = text.removeprefix(_PREFIX).partition(".")[0]
-    token = good(state, name, keys)
+    token = good(state, name, keys, now_s)
     is_it = token and hmac.compare_digest(token.sha256, digest(text.encode()))
     return caller_of(state, name, token) if token and is_it else None
 

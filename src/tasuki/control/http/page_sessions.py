@@ -37,7 +37,7 @@ def may_ask(method: str, path: str) -> bool:
     return method == "GET" or (method == "POST" and bool(_TRACE.fullmatch(path)))
 
 
-def caller_with(session: str, state: State, keyring: Keyring) -> Requester | None:
+def caller_with(session: str, state: State, keyring: Keyring, now_s: float) -> Requester | None:
     """Return whose session this is, unless it has ended."""
     if not (parts := _SESSION.fullmatch(session)):
         return None
@@ -48,7 +48,7 @@ def caller_with(session: str, state: State, keyring: Keyring) -> Requester | Non
         caller, digests = Requester(name), operator_tokens.good_digests(state, keyring.keys)
     elif tenant := state.tenants.get(name):
         caller, digests = Requester(name, name, tenant), [tenant.token_sha256]
-    elif token := named_tokens.good(state, name, keyring.keys):
+    elif token := named_tokens.good(state, name, keyring.keys, now_s):
         caller, digests = named_tokens.caller_of(state, name, token), [token.sha256]
     else:
         return None

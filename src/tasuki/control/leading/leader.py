@@ -59,6 +59,7 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.counts import packet_outs
 from tasuki.rollout.focus import changing, nodes_at_rest
+from tasuki.rollout.intent import tokens
 from tasuki.rollout.view.route_jobs import Routings
 from tasuki.store import LeaderTerm
 from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
@@ -70,6 +71,7 @@ LONGEST_READ_WAIT_S = 2.0
 POLL_S = 0.02
 SWEEP_EVERY_S = 3.0
 REFRESH_EVERY_S = 0.5
+EXPIRE_EVERY_S = 0.5
 
 Decision = TypeVar("Decision", bound=State | Refusal)
 Outcome = TypeVar("Outcome")
@@ -202,6 +204,11 @@ class Leader:
         counted = self._reconciler.counted
         return Situation(self.network, self.state, self._observed, self._now_s(), counted=counted)
 
+    @property
+    def now_s(self) -> float:
+        """The leader's time, which never goes back."""
+        return self._now_s()
+
     def _now_s(self) -> float:
         return self._clock.read(time.time(), time.monotonic())
 
@@ -329,6 +336,11 @@ class Leader:
         decision: Decision = await self.ask(reconciler.ChangeIntent(decide))
         return decision
 
+    async def store_expiries(self) -> None:
+        """Store the end of each named token that has expired. A frozen leader cannot."""
+        if tokens.outdated(self.state, self.now_s) and not self.frozen:
+            await self.change(tokens.expire)
+
     # The loop
 
     async def run(self) -> None:
@@ -338,6 +350,7 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self._expire_tokens())
                 self._tasks.create_task(self._report_lost_senders(self.state))
                 self._tasks.create_task(self.stored_queues.take_over())
                 self._tasks.create_task(self._refresh_mirrors())
@@ -527,6 +540,14 @@ class Leader:
             if lost := senders - self.fleet.waiting_packet_outs.keys():
                 with contextlib.suppress(UnavailableError):  # The next leader finds them again.
                     await self.change(partial(packet_outs.without_lost, lost=lost))
+
+    async def _expire_tokens(self) -> None:
+        while True:
+            await asyncio.sleep(EXPIRE_EVERY_S)
+            with contextlib.suppress(
+                UnavailableError
+            ):  # The next round, or the next leader, finds them again.
+                await self.store_expiries()
 
     async def _sweep(self) -> None:
         while True:

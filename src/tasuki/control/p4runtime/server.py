@@ -126,7 +126,8 @@ class P4RuntimeServer:
         with self._probed(leader, call, token) if is_a_probe else contextlib.nullcontext():
             await leader.term.confirm()
         await operator_tokens.store_ends(leader, self._server.settings.directory.keyring.keys)
-        if (caller := access.caller_with(self._server, leader.situation().state, token)) is None:
+        if (caller := access.caller_with(self._server, leader.situation(), token)) is None:
+            await leader.store_expiries()
             raise _unknown_token()
         if caller.role != "write" and (caller.role != "read" or method not in _READS):
             raise errors.ForbiddenError(f"The token {caller.name} has only the role {caller.role}.")
@@ -162,7 +163,7 @@ class P4RuntimeServer:
         """
 
         def note_stall() -> None:
-            if (caller := access.caller_with(self._server, leader.state, token)) is None:
+            if (caller := access.caller_with(self._server, leader.situation(), token)) is None:
                 return
             name = tenancy.full_name(caller.tenant, calls.header(call, calls.DEPLOYMENT))
             for (epoch, deployment), controllers in self._controllers.items():

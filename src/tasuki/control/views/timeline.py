@@ -9,8 +9,6 @@ from typing import get_args
 from tasuki import api
 from tasuki.errors import InputError
 from tasuki.rollout import State, TimelineEvent
-from tasuki.rollout.intent import tenancy
-from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import ROUTINE_EVENTS, WRITE_EVENT
 
 REPEATS_WITHIN_S = 300.0
@@ -90,14 +88,12 @@ def _require_known(state: State, kinds: Collection[str]) -> None:
 
 
 def _found(state: State, tenant: str | None, wanted: EventFilter) -> Iterator[tuple[int, TimelineEvent]]:
-    """A tenant sees nothing from before it was added, since another tenant may have had its name."""
-    added_s = state.tenants[tenant].created_s if tenant else 0.0
+    """A tenant sees nothing of an earlier or a later tenant of its name."""
+    identity = state.tenants[tenant].identity(tenant) if tenant else None
     for serial, event in reversed(state.events.items()):
-        if serial <= wanted.after or event.at_s < added_s:
+        if serial <= wanted.after:
             return
-        owners = tenancy.tenant_of(state, _subject(event) or ""), owner_of_author(event.author or "")
-        is_visible = tenant is None or tenant in owners
-        if is_visible and wanted.admits(event):
+        if identity in (None, event.tenant) and wanted.admits(event):
             yield serial, event
 
 

@@ -43,11 +43,6 @@ def deployments_of(state: State, tenant: str | None) -> list[Deployment]:
     return sorted(found, key=lambda deployment: deployment.name)
 
 
-def identity(name: str, tenant: Tenant) -> str:
-    """Tell a tenant from an earlier or a later one of the same name."""
-    return f"{name} {tenant.created_s}"
-
-
 def note_deleted(draft: State, deployment: Deployment) -> None:
     """Record how far a deployment's version numbers went, in case a restore brings it back."""
     owner = deployment.tenant or OPERATOR
@@ -56,7 +51,7 @@ def note_deleted(draft: State, deployment: Deployment) -> None:
 
 def _note_token(draft: Situation, name: str, tenant: Tenant, sha256: str) -> None:
     """Record a tenant's token as later than the one before it, even if this leader's clock is behind."""
-    tokens, key = draft.state.tenant_tokens, identity(name, tenant)
+    tokens, key = draft.state.tenant_tokens, tenant.identity(name)
     if (last := tokens.get(key)) is None:
         tokens[key] = TenantToken(draft.now_s, sha256)
     elif last.sha256 != sha256:

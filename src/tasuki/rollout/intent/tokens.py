@@ -3,9 +3,12 @@
 The invariant: **a named token is good only while the token that its owner had when it was made is good.** So
 replacing a token that has leaked also ends every token that the thief may have made with it, and a tenant's
 tokens never pass to a later tenant of that name.
+
+Expiry is judged by the leader's clock, and then stored, since the next leader's clock may be behind.
 """
 
 from collections.abc import Collection
+from dataclasses import replace
 
 from tasuki.errors import ConflictError, NotFoundError, QuotaError
 from tasuki.rollout.intent.tenancy import OPERATOR
@@ -27,6 +30,28 @@ def good(state: State, name: str, operators_digests: Collection[str], now_s: flo
         return token if token.owners_sha256 in operators_digests else None
     tenant = state.tenants.get(owner)
     return token if tenant and tenant.token_sha256 == token.owners_sha256 else None
+
+
+def outdated(state: State, now_s: float) -> list[str]:
+    """Name the tokens that have expired, or whose lifetime a leader with a later clock has dated."""
+    return [
+        name
+        for name, token in state.named_tokens.items()
+        if token.expires_s is not None and not token.created_s <= now_s < token.expires_s
+    ]
+
+
+def expire(given: Situation) -> State:
+    """Delete the tokens that have expired. Let no other have more than its whole lifetime left."""
+    state, now_s = given.state.draft(), given.now_s
+    for name in outdated(state, now_s):
+        token = state.named_tokens[name]
+        if token.expires_s is not None and now_s < token.created_s:
+            expires_s = now_s + token.expires_s - token.created_s
+            state.named_tokens[name] = replace(token, created_s=now_s, expires_s=expires_s)
+        else:
+            del state.named_tokens[name]
+    return state
 
 
 def add(given: Situation, name: str, token: NamedToken, operators_digests: Collection[str]) -> State:

@@ -116,7 +116,10 @@ class PlannedStop:
 
 @dataclass(frozen=True, slots=True)
 class TimelineEvent:
-    """A line of the timeline. With an `author` it is also a line of the audit trail."""
+    """A line of the timeline. With an `author` it is also a line of the audit trail.
+
+    `tenant` is the identity of the tenant that may see it, if any. `State.record` fills it in.
+    """
 
     at_s: float
     kind: str
@@ -125,6 +128,7 @@ class TimelineEvent:
     version: int | None = None
     switches: tuple[str, ...] = ()
     author: str | None = None
+    tenant: str = ""
 
     @property
     def owner(self) -> tuple[str | None, str]:
@@ -152,13 +156,21 @@ class Tenant:
     link_share: float = 0.25
     room_share: float = 0.4
 
+    def identity(self, name: str) -> str:
+        """Tell a tenant from an earlier or a later one of the same name. Identities have no order."""
+        return f"{name} {self.created_s}"
+
 
 @dataclass(frozen=True, slots=True, order=True)
 class TenantToken:
-    """The token that a tenant was given last. It outlives the tenant, whose removal empties `sha256`."""
+    """The token that a tenant was given last. It outlives the tenant, whose removal empties `sha256`.
+
+    A token `is_in_doubt`, and does not work, if a store that might have recorded its end was lost.
+    """
 
     changed_s: float
     sha256: str
+    is_in_doubt: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -255,7 +267,7 @@ class State:
     `p4runtime/strings.py`. `steps` and `resting` are the schedule of the unfinished rollouts: see
     `schedule.py`. `operator_tokens` has, by a cluster's id, its oldest token that has not ended.
 
-    Only a restore reads `tenant_tokens`, by `tenancy.identity`, and `deleted_versions`, which has the highest
+    Only a restore reads `tenant_tokens`, by `Tenant.identity`, and `deleted_versions`, which has the highest
     version number of each owner's deleted deployments: see `reverting.py`.
     """
 
@@ -340,7 +352,7 @@ class State:
         return self.serial
 
     def record(self, event: TimelineEvent) -> None:
-        self.events[self.next_serial()] = event
+        self.events[self.next_serial()] = replace(event, tenant=self._tenant_to_see(event))
         of_writes, is_of_a_write = _write_events(self.events), event.kind == WRITE_EVENT
         if (
             len(of_writes) > KEPT_WRITE_EVENTS
@@ -351,6 +363,18 @@ class State:
             routine = {n for n, kept in self.events.items() if kept.kind in ROUTINE_EVENTS}
             for serial in to_forget(alike, routine=routine):
                 del self.events[serial]
+
+    def _tenant_to_see(self, event: TimelineEvent) -> str:
+        """A deleted deployment may outlast its tenant, so it stays with whoever saw its last event."""
+        name = owner_of_author(event.author or "")
+        if name not in self.tenants and event.deployment:
+            deployment = self.deployments.get(event.deployment)
+            if deployment is None or deployment.target is None:
+                for earlier in reversed(self.events.values()):
+                    if earlier.deployment == event.deployment:
+                        return earlier.tenant
+            name = deployment.tenant if deployment else ""
+        return self.tenants[name].identity(name) if name in self.tenants else ""
 
     def node(self, name: str) -> NodeRecord:
         return self.nodes.get(name, _NEVER_SEEN)

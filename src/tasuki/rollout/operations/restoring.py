@@ -27,7 +27,7 @@ from tasuki.rollout.model.state import State, TimelineEvent, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.operations import restored_counters, restored_registers
 from tasuki.rollout.operations.restore_sources import with_hardware
-from tasuki.rollout.operations.reverting import keep_history
+from tasuki.rollout.operations.reverting import keep_history, keep_tokens_ended
 from tasuki.rollout.routing.generations import empty_generation, empty_successor
 from tasuki.rollout.routing.vnis import vnis_of
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
@@ -46,13 +46,15 @@ def restored(
     is_its_past: bool = True,
     is_same_store: bool = True,
     was_its_past: bool = False,
+    keeps_tokens: bool = False,
 ) -> State:
     """Return the state to start from. No running node has seen a serial above `after_serial`.
 
     `latest` is the state that is replaced. It knows of the backup's deployments only if it `is_same_store`,
     and what became of their cells only if the backup `is_its_past`. Otherwise `latest` may be an old copy, or
     come from an earlier backup. If the backup `was_its_past` until another restore, it still knows of the
-    deployments that went on through that one.
+    deployments that went on through that one. With `keeps_tokens`, the operator vouches for the tokens whose
+    ends no store can know of.
     """
     replaced, latest = latest or State(), latest if is_same_store else None
     state = saved.draft()
@@ -95,6 +97,9 @@ def restored(
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
+    keep_tokens_ended(
+        state, replaced, knows_what_followed=knowing is not None, are_vouched_for=keeps_tokens, now_s=now_s
+    )
     keep_history(state, replaced, is_later=latest is not None, now_s=now_s)
     state.record(TimelineEvent(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state

@@ -2,7 +2,8 @@
 
 The invariant: **a restore changes what is deployed, and never what has been told to anybody.** A tenant's
 token that has ended stays ended, a version's number is never given to other content, and the audit trail
-keeps its lines. Only the store that is replaced can know of those, so a lost store takes them with it.
+keeps its lines. Only the store that is replaced can know of those. If that was lost, any token may have
+ended, so none works unless the operator vouches for them.
 """
 
 from collections.abc import Iterator
@@ -18,10 +19,8 @@ from tasuki.rollout.model.state import State, TenantToken, TimelineEvent
 
 def keep_history(state: State, replaced: State, *, is_later: bool, now_s: float) -> None:
     """Add to a backup's state what `replaced` has told. If it `is_later`, it has followed the backup."""
-    _keep_tokens(state, replaced, is_later=is_later, now_s=now_s)
     _keep_version_numbers(state, replaced)
     if is_later:
-        state.named_tokens = replaced.named_tokens.copy()
         audit_trail = {serial: event for serial, event in replaced.events.items() if event.author}
         state.events = IndexedTable(sorted((audit_trail | state.events).items()))
     for deployment in tenancy.deployments_of(replaced, None):
@@ -31,19 +30,29 @@ def keep_history(state: State, replaced: State, *, is_later: bool, now_s: float)
             )
 
 
-def _keep_tokens(state: State, replaced: State, *, is_later: bool, now_s: float) -> None:
-    """Give each tenant the token that it was given last, or none if it has been removed since."""
+def keep_tokens_ended(
+    state: State, replaced: State, *, knows_what_followed: bool, are_vouched_for: bool, now_s: float
+) -> None:
+    """Leave a backup's state only the tokens that `replaced` knows, or the operator says, have not ended."""
+    if knows_what_followed:
+        state.named_tokens = replaced.named_tokens.copy()
+    elif not are_vouched_for:
+        state.named_tokens = IndexedTable()
     tokens = state.tenant_tokens
     for key, token in replaced.tenant_tokens.items():
         tokens[key] = max(token, tokens.get(key, token))
-    if is_later:  # Before schema 7 a token's change was not recorded, and only its outcome shows.
-        in_backup = {tenancy.identity(name, each): "" for name, each in state.tenants.items()}
-        present = {tenancy.identity(name, each): each.token_sha256 for name, each in replaced.tenants.items()}
+    if knows_what_followed:  # Before schema 7 a token's change was not recorded, and only its outcome shows.
+        in_backup = {each.identity(name): "" for name, each in state.tenants.items()}
+        present = {each.identity(name): each.token_sha256 for name, each in replaced.tenants.items()}
         for key, sha256 in (in_backup | present).items():
             tokens.setdefault(key, TenantToken(now_s, sha256))
     for name, tenant in state.tenants.items():
-        if last := tokens.get(tenancy.identity(name, tenant)):
-            state.tenants[name] = replace(tenant, token_sha256=last.sha256)
+        tokens.setdefault(tenant.identity(name), TenantToken(tenant.created_s, tenant.token_sha256))
+    if are_vouched_for or not knows_what_followed:
+        tokens.update({key: replace(each, is_in_doubt=not are_vouched_for) for key, each in tokens.items()})
+    for name, tenant in state.tenants.items():
+        last = tokens[tenant.identity(name)]
+        state.tenants[name] = replace(tenant, token_sha256="" if last.is_in_doubt else last.sha256)
     for key, request in replaced.carried_out.items():
         if request.token_sha256:  # A late copy of the request would otherwise end the token that it gave.
             state.carried_out[key] = request
@@ -79,6 +88,8 @@ def taken_back(replaced: State, restored: State) -> Iterator[str]:
             yield f"{deployment.name} comes back, at version {deployment.version}."
     for name in sorted(replaced.tenants.keys() | restored.tenants.keys()):
         yield from _of_tenant(name, replaced, restored)
+    for name in sorted(replaced.named_tokens.keys() - restored.named_tokens.keys()):
+        yield f"Token {name} ends."
 
 
 def _same_deployment(state: State, deployment: Deployment) -> Deployment | None:
@@ -115,7 +126,11 @@ def _of_tenant(name: str, replaced: State, restored: State) -> Iterator[str]:
     if before and after and before.created_s == after.created_s:
         if replace(after, token_sha256=before.token_sha256) != before:
             yield f"Tenant {name} gets the backup's rights."
-        if after.token_sha256 != before.token_sha256:
+        if before.token_sha256 and not after.token_sha256:
+            yield f"Tenant {name} loses its token. Give it one with `tasuki tenant rotate {name}`."
+        elif after.token_sha256 and not before.token_sha256:
+            yield f"Tenant {name} gets back the last token that it is known to have had."
+        elif after.token_sha256 != before.token_sha256:
             yield f"Tenant {name} had its token replaced before the backup, so its present one ends."
         return
     if before:

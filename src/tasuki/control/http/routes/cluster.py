@@ -197,7 +197,7 @@ async def list_drops(context: Context) -> list[api.Drops]:
 @router.get("/refusals")
 async def list_refusals(context: Context) -> list[api.Refusal]:
     """This leader's latest refusals, oldest first. A refusal changes nothing, so none is stored."""
-    return context.server.refusals(context.state, context.tenant)
+    return context.server.refusals(context.caller)
 
 
 @open_router.get("/healthz")

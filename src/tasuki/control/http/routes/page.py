@@ -39,7 +39,7 @@ async def end_session(request: Request) -> None:
         await access.confirmed_leader(request),
         request.app.state.server.settings.directory.keyring,
     )
-    if page_sessions.caller_with(session, leader.state, keyring):
+    if page_sessions.caller_with(session, leader.state, keyring, leader.now_s):
         await leader.change(partial(page_sessions.sign_out, session))
 
 

@@ -431,6 +431,6 @@ async def acknowledge(
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)
-        context.server.note_refusal(caller.tenant, refusal)
+        context.server.note_refusal(caller, refusal)
         raise api.RefusedError(f"{wanted.name} is refused. {reasons[0].message}", reasons)
     return api.Acknowledgement.model_validate(outcome)

@@ -28,9 +28,9 @@ OfTenant = Annotated[
 @router.get("")
 async def list_tokens(context: Context) -> list[api.Token]:
     """The named tokens that are good: a tenant's own, or all for the operator."""
-    state, keys = context.state, context.directory.keyring.keys
+    state, keys, now_s = context.state, context.directory.keyring.keys, context.leader.now_s
     names = (name for name in sorted(state.named_tokens) if context.tenant in (None, owner_of_author(name)))
-    return [_shown(name, token) for name in names if (token := named_tokens.good(state, name, keys))]
+    return [_shown(name, token) for name in names if (token := named_tokens.good(state, name, keys, now_s))]
 
 
 @router.put("/{name}")
