@@ -2,11 +2,13 @@
 
 import json
 import re
+from contextlib import ExitStack
 
 import pytest
 
 from tasuki import api
 from tasuki.client import Client
+from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.control.tenants.auditing import MOST_LISTED_DOCUMENTS
 from tasuki.errors import ForbiddenError, QuotaError
 from tasuki.rollout import State
@@ -138,6 +140,18 @@ def test_a_tenant_neither_sees_nor_touches_the_tokens_of_others(rig, acme):
 def test_bad_input_makes_no_token(rig, acme, path, wanted, status):
     assert rig.http().put(f"/v1/tokens/{path}", json=wanted).status_code == status
     assert rig.client.tokens() == []
+
+
+@pytest.mark.parametrize(("role", "status_of_a_change"), [("read", 404), ("write", 429)])
+def test_no_reader_holds_up_a_change_and_no_token_its_own_removal(rig, acme, role, status_of_a_change):
+    token, owner = made(acme, "busy", role=role), rig.http(acme.token)
+    stalled = f"POST /v1/deployments/x/plan HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
+    with ExitStack() as held, rig.http(token) as busy:
+        for _ in range(MOST_UNDER_WAY + 2):
+            held.enter_context(rig.connect()).sendall(f"{stalled}Content-Length: 9\r\n\r\n".encode())
+        eventually(lambda: busy.get("/v1/caller").status_code == 429)
+        assert owner.delete("/v1/deployments/none").status_code == status_of_a_change
+        assert owner.delete("/v1/tokens/busy").status_code == 204
 
 
 def test_a_key_that_removed_one_token_is_not_taken_for_anothers_removal(rig, acme):

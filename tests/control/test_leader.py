@@ -159,6 +159,17 @@ async def test_a_named_token_expires_by_the_leaders_clock_and_its_end_is_stored(
     assert (await http.get("/v1/caller", headers=used)).status_code == 401
 
 
+async def test_with_no_leader_files_that_may_have_missed_a_rotation_admit_no_token(server, http):
+    leader, server.leader = server.leader, None
+    assert (await http.get("/metrics?local=true")).status_code == 200
+    server.settings.directory.orchestrators["b"] = Address("127.0.0.2", 2)
+    assert (await http.get("/metrics?local=true")).status_code == 503
+    server.leader, server.health = leader, HealthChecks(leader, server.store, server.settings)
+    assert (await http.get("/metrics?local=true")).status_code == 200
+    server.leader = None
+    assert (await http.get("/metrics?local=true")).status_code == 200
+
+
 async def test_an_operators_token_that_was_refused_stays_ended_whatever_files_the_leader_has(server, http):
     async def accepted_with(*numbers, cluster="ours"):
         keys = Keys((b"secret",), tuple(f"{cluster}{n}" for n in numbers), numbers, cluster)

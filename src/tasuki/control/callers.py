@@ -33,6 +33,7 @@ class OpenCall:
     is_valid: Callable[[State], bool]
     state: Callable[[], State]
     cut_off: asyncio.Timeout
+    may_only_read: bool
     has_committed: bool = False
 
     def require_token(self, state: State) -> None:
@@ -51,6 +52,12 @@ def require_token(state: State) -> None:
     """Raise if the current call's token is no longer valid. The leader's own work has no token."""
     if call := _current.get():
         call.require_token(state)
+
+
+def may_only_read() -> bool:
+    """Say whether the current call's token can change nothing."""
+    call = _current.get()
+    return call is not None and call.may_only_read
 
 
 def commit_guard() -> Callable[[State], None]:
@@ -72,10 +79,15 @@ class OpenCalls:
 
     @contextlib.asynccontextmanager
     async def lasting(
-        self, token: str, is_valid: Callable[[State], bool], state: Callable[[], State]
+        self,
+        token: str,
+        is_valid: Callable[[State], bool],
+        state: Callable[[], State],
+        *,
+        may_only_read: bool = False,
     ) -> AsyncIterator[None]:
         """Run a call. It raises `EndedTokenError` once its token has ended."""
-        call = OpenCall(token, is_valid, state, asyncio.timeout(None))
+        call = OpenCall(token, is_valid, state, asyncio.timeout(None), may_only_read)
         earlier = _current.set(call)
         self._by_token.setdefault(token, set()).add(call)
         self._look_later()

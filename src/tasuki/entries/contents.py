@@ -235,6 +235,10 @@ def _json_bytes(names: Sequence[str]) -> int:
     return sum(len(name) + _JSON_AROUND_A_NAME_BYTES for name in names)
 
 
+class ListingHeldBackError(Exception):
+    """A view that may not list now was asked to, and has done none of that work."""
+
+
 class ContentsView:
     """Reads entities out of contents. Each result is fixed at the call, though it is decoded only later."""
 
@@ -248,7 +252,13 @@ class ContentsView:
         self._timed = timed or {}
         self.listed = 0
         """How many items have been given out in bulk."""
+        self.may_list = True
         self._contents = contents
+
+    def begin_listing(self) -> None:
+        """Call this before any work that grows with the number of items."""
+        if not self.may_list:
+            raise ListingHeldBackError
 
     def all_in(self, space: Space) -> Iterator[Entity]:
         """Give the rows of a table, const ones included, or the members or the groups of a profile.
@@ -259,6 +269,8 @@ class ContentsView:
 
     def columns(self, space: Space, most: int | None = None) -> Columns:
         """Copy the first `most` of the items that `all_in` gives."""
+        if self._contents.spaces.get(space):
+            self.begin_listing()
         held, table = self.items_in(space), self.schema.tables.get(space.name)
         if space.kind is ItemKind.ROW and table and table.has_priorities:
             keys = sorted(held, key=held.__getitem__)[:most]  # A value begins with its order.
@@ -309,6 +321,7 @@ class ContentsView:
 
     def copy(self) -> "ContentsView":
         """Return a view of the rows and default actions as they are now, which may go to another process."""
+        self.begin_listing()
         contents = self._contents.copy_to_read()
         self.listed += sum(map(len, contents.spaces.values())) // _COPIED_FOR_ONE_LISTED
         return ContentsView(self.schema, contents)

@@ -25,13 +25,20 @@ class Rates:
 
     def wait_s(self, tenant: str, updates: int, now_s: float) -> float:
         """Charge a request, and say how long it must wait first."""
+        self.require_payment_in_time(tenant, now_s)
         start_s = max(self._spent_until_s.get(tenant, -BURST_S), now_s - BURST_S)
-        if start_s > now_s + LONGEST_WAIT_S:
+        self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
+        return max(0.0, start_s - now_s)
+
+    def owed_s(self, tenant: str, now_s: float) -> float:
+        return max(0.0, self._spent_until_s.get(tenant, now_s) - now_s)
+
+    def require_payment_in_time(self, tenant: str, asked_s: float) -> None:
+        """Raise if a request that was made at `asked_s` would wait too long for the earlier ones."""
+        if self.owed_s(tenant, asked_s) > LONGEST_WAIT_S:
             raise TooFastError(
                 f"A tenant may make {WRITES_PER_S} requests, for {UPDATES_PER_S} rows, a second."
             )
-        self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
-        return max(0.0, start_s - now_s)
 
 
 class ByteRates:

@@ -60,6 +60,7 @@ _NEEDS_NO_REPORTS = re.compile(r"GET /v1/caller|PUT /v1/deployments/[^/]+")
 _LONGEST_AGE_DIGITS = 9
 _TAKES_NO_KEY = re.compile(r"/(plans?|explanation|trace|captures|drop-samples|packets|machines/\{name\})$")
 """The routes that have a body, and are answered afresh each time: dry runs, probes and machines' reports."""
+_WATCHES_PACKETS = re.compile(r"/(captures|drop-samples)$")
 
 Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
@@ -92,7 +93,9 @@ class RequestContext:
         """Serve the request for as long as its token is good, and no longer (see `callers`)."""
         calls = self.server.open_calls
         try:
-            async with calls.lasting(self.token, self.has_valid_token, lambda: self.leader.state):
+            async with calls.lasting(
+                self.token, self.has_valid_token, lambda: self.leader.state, may_only_read=self.may_only_read
+            ):
                 yield
         finally:
             self.snapshot.situation = None
@@ -124,6 +127,21 @@ class RequestContext:
     @property
     def tenant(self) -> str | None:
         return self.caller.tenant
+
+    @property
+    def may_only_read(self) -> bool:
+        return self.caller.role != "write" or page_sessions.is_session(self.token)
+
+    def queue(self, path: str = "") -> str | None:
+        """Name the queue in which a request waits for its turn. The operator's requests have none.
+
+        No write waits behind a reader or a capture, and no token can hold up its own removal.
+        """
+        if self.tenant and (self.may_only_read or _WATCHES_PACKETS.search(path)):
+            return f"readers of {self.tenant}"
+        if self.caller.name == self.tenant and path.startswith("/v1/tokens"):
+            return f"tokens of {self.tenant}"
+        return self.tenant
 
     async def with_fresh_counts(
         self, *, allow_stale: bool = False, deployment: str | None = None
@@ -213,6 +231,8 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
         await leader.store_expiries()
+        if token in server.refused_by_leader:
+            server.refused_by_leader[token] = True
         if is_operator(request):
             raise _unknown_token(
                 "A rotation has ended that token. Give this machine the latest cluster file."
@@ -230,7 +250,10 @@ def is_operator(request: Request) -> bool:
 
 
 async def is_operator_to_a_follower(request: Request) -> bool:
-    """Authenticate a request that must be answered even with no leader. The leader's last verdict holds."""
+    """Authenticate a request that must be answered even with no leader. The leader's last verdict holds.
+
+    With no verdict yet, this machine's files may have missed a rotation, unless every leader uses them.
+    """
     server: ServerContext = request.app.state.server
     token, is_in_own_files = bearer_token(request.headers.get("Authorization", "")), is_operator(request)
     if not (is_in_own_files or token.startswith(named_tokens.OPERATORS_PREFIX)):
@@ -239,7 +262,8 @@ async def is_operator_to_a_follower(request: Request) -> bool:
     verdicts = server.refused_by_leader
     if is_refused is not None and (is_in_own_files or token in verdicts or not is_refused):
         verdicts[token] = is_refused
-    return not verdicts.get(token, not is_in_own_files)
+    has_all_leaders = len({each.host for each in server.settings.directory.orchestrators.values()}) == 1
+    return not verdicts.get(token, not (is_in_own_files and has_all_leaders))
 
 
 def bearer_token(authorization: str) -> str:
@@ -329,7 +353,7 @@ class GuardedRoute(APIRoute):
                 held.enter_context(keeping_receipt(request, context))
                 # Writes that wait for a resume may hold all of the writes' turns.
                 queues_with_reads = is_read or self.path.endswith("/resume")
-                turn = context.server.queues.turn(context.tenant, is_read=queues_with_reads)
+                turn = context.server.queues.turn(context.queue(self.path), is_read=queues_with_reads)
                 request.scope["turn"] = await held.enter_async_context(turn)
                 if not is_read:  # Nothing may change before the whole request has come.
                     body = as_utf8(await self._read_body(request, held))

@@ -47,6 +47,8 @@ async def rows_of(
 
     def pick(view: ContentsView) -> tuple[Schema, dict[str, list[bytes]]]:
         counting = [table for table, counter in view.schema.direct_counters.items() if arrays.get(counter)]
+        if counting:
+            view.begin_listing()
         keys = {table: list(view.items_in(Space(ItemKind.ROW, table))) for table in counting}
         view.listed = min(
             sum(map(len, keys.values())) // ROWS_OF_A_RUN_FOR_AN_UPDATE, MOST_CHARGED_FOR_A_LISTING

@@ -1,6 +1,7 @@
 """What the parts of one P4Runtime Read share, whatever kinds of entity they read."""
 
 import contextlib
+import time
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ from tasuki.control.pacing import BulkPace
 from tasuki.entries import (
     ContentsView,
 )
-from tasuki.entries.contents import FixedView
+from tasuki.entries.contents import FixedView, ListingHeldBackError
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.p4runtime.pipeline import ArrayInfo, PipelineInfo
 
@@ -77,9 +78,16 @@ class EntityReader:
             if reading.version != self._version:
                 raise UnavailableError("The program was replaced during the read.")
             view = reading.found
-        self.switch.require_access()
-        listed, found = view.listed, pick(view)
-        await entries.pay_for_listing(deployment, view.listed - listed)
+        began_s = time.monotonic()
+        while True:
+            self.switch.require_access()
+            try:
+                with entries.listings.held_back(deployment, view):
+                    listed, found = view.listed, pick(view)
+                break
+            except ListingHeldBackError:
+                await entries.listings.wait_in_line(deployment, since_s=began_s)
+        await entries.listings.pay(deployment, view.listed - listed)
         return found
 
     def _fix(self, view: ContentsView) -> FixedView:

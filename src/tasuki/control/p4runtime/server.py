@@ -263,7 +263,7 @@ def _queue_of(switch: TenantSwitch, method: Method, call: Call) -> str | None:
     tenant, key = switch.context.tenant, calls.header(call, calls.IDEMPOTENCY_KEY)
     if tenant and method in _CHANGES and switch.leader.entries.has_receipt(switch.found, key):
         return f"repeats of {tenant}"
-    return tenant
+    return switch.context.queue()
 
 
 def _explanation(error: errors.TasukiError) -> str:

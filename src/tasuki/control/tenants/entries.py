@@ -17,6 +17,7 @@ from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.control.persistence.store_room import require_room
 from tasuki.control.pool.workers import Workers
+from tasuki.control.tenants.listings import Listings
 from tasuki.control.tenants.updates import check_each, read_packed, takes_room, weight
 from tasuki.control.tenants.writing import Writing
 from tasuki.entries import (
@@ -29,6 +30,7 @@ from tasuki.entries import (
     Update,
     read_write,
 )
+from tasuki.entries.contents import ListingHeldBackError
 from tasuki.entries.drift import Drift
 from tasuki.entries.edits import EntriesEdit, Merged, Mode
 from tasuki.entries.excerpts import Excerpt
@@ -98,7 +100,7 @@ class LiveEntries:
         self._term, self._blobs, self._workers = term, blobs, workers
         self._writer = Writer(stored, situation)
         self._state = situation.state
-        self._rates, self._read_rates, self._glance_rates = Rates(), Rates(), Rates()
+        self._rates, self.listings = Rates(), Listings()
         self._byte_rates = ByteRates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._holds: set[str] = set()
@@ -280,16 +282,24 @@ class LiveEntries:
         The caller must have confirmed that this orchestrator leads. What the leader reads at a pace of its
         own is not charged to the tenant's rate.
         """
-        deployment = intent.find(self._state, name)
-        async with self._opened(deployment) as writes:
-            require_token(self._state)
-            release = of or writes.latest
-            if release.serial not in [each.serial for each in writes.releases]:
-                raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
-            view = writes.view(release)
-            reading = EntriesReading(release.version, writes.revision, pick(view))
+        deployment, began_s = intent.find(self._state, name), time.monotonic()
+        while True:
+            try:
+                async with self._opened(deployment) as writes:
+                    require_token(self._state)
+                    release = of or writes.latest
+                    if release.serial not in [each.serial for each in writes.releases]:
+                        raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
+                    view = writes.view(release)
+                    with (
+                        self.listings.held_back(deployment, view) if is_charged else contextlib.nullcontext()
+                    ):
+                        reading = EntriesReading(release.version, writes.revision, pick(view))
+                break
+            except ListingHeldBackError:
+                await self.listings.wait_in_line(deployment, since_s=began_s)
         if is_charged:
-            await self.pay_for_listing(deployment, view.listed)
+            await self.listings.pay(deployment, view.listed)
         if reading.revision > writes.feeding.revision:
             await self._writing.wait(writes, live=0)
         return reading
@@ -305,7 +315,7 @@ class LiveEntries:
                 if writes.latest is release:
                     look(view := writes.view(release))
                     break
-        await self.pay_for_listing(deployment, view.listed)
+        await self.listings.pay(deployment, view.listed)
         if writes.revision > writes.feeding.revision:
             await self._writing.wait(writes, live=0)
 
@@ -338,14 +348,6 @@ class LiveEntries:
                 excerpt.directories = each.directories(tables)
                 return each.shard_of
         raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
-
-    async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
-        """Wait until a tenant's rate allows it to have read `count` entries.
-
-        A read of none, as every command that writes makes first, does not wait for earlier listings.
-        """
-        rates = self._read_rates if count else self._glance_rates
-        await asyncio.sleep(rates.wait_s(deployment.tenant or deployment.id, count, time.monotonic()))
 
     # For the one edit of a deployment whose turn it is
 

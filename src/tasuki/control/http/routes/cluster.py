@@ -14,7 +14,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.health import first_expiry_s
-from tasuki.control.http import access, metrics
+from tasuki.control.http import access, metrics, page_sessions
 from tasuki.control.http.access import Context, GuardedRoute, OperatorRoute, RequestContext
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.routes.deployments import list_deployments
@@ -228,7 +228,9 @@ async def get_metrics(
         found = _own_metrics(server, leads=False)
     else:
         context = await access.admit(request)
-        async with context.lasting(), server.queues.turn(context.tenant, is_read=True):
+        if local and context.tenant is None and not page_sessions.is_session(context.token):
+            server.refused_by_leader[context.token] = False  # For when this leader is deposed.
+        async with context.lasting(), server.queues.turn(context.queue(), is_read=True):
             found = await _leaders_metrics(context)
     return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 

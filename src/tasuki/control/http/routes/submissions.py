@@ -355,8 +355,10 @@ async def _guarded(
             f"The rollout of {known.name} is paused, so a new version could not be watched. Nothing was sent."
         )
     keeps_its_ports = wanted.service == leader.state.target(known).chain.service
+    began_s = leader.now_s
     before, sample = await watching.measure_before(leader, known, context.packet_counts()[known.id], tenant)
-    wanted = replace(wanted, arrived_s=leader.situation().now_s)
+    # Only the measuring is left out of the time limit. The waits before it count.
+    wanted = replace(wanted, arrived_s=(wanted.arrived_s or began_s) + leader.now_s - began_s)
     replay = None
     if sample.packets:
         tried = await dry_run(leader, wanted, replace(document, trial=_stop_before_splitting))
