@@ -15,6 +15,7 @@ from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.errors import ConflictError
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body, deployment, entries
 from tests.support.programs import samples
+from tests.support.strangers import as_stranger, needs_root
 from tests.support.waiting import eventually
 
 TENANTS_MAY = re.compile(
@@ -159,6 +160,25 @@ def test_a_tenant_that_holds_its_requests_open_starves_only_itself(rig):
         eventually(lambda: acme.get("/v1/caller").status_code == 429)
         assert rig.http(other).get("/v1/caller").is_success
     eventually(lambda: acme.get("/v1/caller").is_success)
+
+
+@needs_root
+@pytest.mark.xfail(raises=AssertionError, reason="A datagram does not say which user has sent it.")
+def test_another_user_of_the_machine_cannot_send_on_a_tenants_port(rig):
+    rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni)
+    host, port = rig.client.endpoint(RACKS[0]).vxlan.split(":")
+    with as_stranger():
+        sender = socket.socket(type=socket.SOCK_DGRAM)
+
+    def drops():
+        return sum(drop.packets for drop in rig.client.drops())
+
+    with sender:
+        before = drops()
+        sender.sendto(b"\x08\0\0\0" + vni.to_bytes(3) + b"\0" + samples.frame(), (host, int(port)))
+        eventually(lambda: drops() > before or rig.client.deployment("acme.app").entered)
+    assert not rig.client.deployment("acme.app").entered
 
 
 def test_senders_hold_for_what_is_already_deployed_and_can_be_lifted(rig):

@@ -159,13 +159,14 @@ async def test_a_named_token_expires_by_the_leaders_clock_and_its_end_is_stored(
     assert (await http.get("/v1/caller", headers=used)).status_code == 401
 
 
-async def test_with_no_leader_files_that_may_have_missed_a_rotation_admit_no_token(server, http):
+async def test_with_no_leader_files_that_may_have_missed_a_rotation_admit_no_token(server, http, monkeypatch):
+    monkeypatch.setattr("tasuki.control.leading.leader.LONGEST_READ_WAIT_S", 0)
     leader, server.leader = server.leader, None
     assert (await http.get("/metrics?local=true")).status_code == 200
     server.settings.directory.orchestrators["b"] = Address("127.0.0.2", 2)
     assert (await http.get("/metrics?local=true")).status_code == 503
-    server.leader, server.health = leader, HealthChecks(leader, server.store, server.settings)
-    assert (await http.get("/metrics?local=true")).status_code == 200
+    server.leader = leader  # It accepts the token, and has heard from no node.
+    assert "counts are not yet up to date" in (await http.get("/metrics?local=true")).text
     server.leader = None
     assert (await http.get("/metrics?local=true")).status_code == 200
 
