@@ -14,6 +14,7 @@ from tasuki.client import Client
 from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.errors import ConflictError
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body, deployment, entries
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.programs import samples
 from tests.support.strangers import as_stranger, needs_root
 from tests.support.waiting import eventually
@@ -163,7 +164,7 @@ def test_a_tenant_that_holds_its_requests_open_starves_only_itself(rig):
 
 
 @needs_root
-@pytest.mark.xfail(raises=AssertionError, reason="A datagram does not say which user has sent it.")
+@known_issue("A datagram does not say which user has sent it.")
 def test_another_user_of_the_machine_cannot_send_on_a_tenants_port(rig):
     rig.add_tenant("acme", vni := rig.vni())
     rig.deploy("acme.app", vni)
@@ -178,7 +179,7 @@ def test_another_user_of_the_machine_cannot_send_on_a_tenants_port(rig):
         before = drops()
         sender.sendto(b"\x08\0\0\0" + vni.to_bytes(3) + b"\0" + samples.frame(), (host, int(port)))
         eventually(lambda: drops() > before or rig.client.deployment("acme.app").entered)
-    assert not rig.client.deployment("acme.app").entered
+    expect_once_mended(not rig.client.deployment("acme.app").entered)
 
 
 def test_senders_hold_for_what_is_already_deployed_and_can_be_lifted(rig):

@@ -165,7 +165,8 @@ async def test_with_no_leader_files_that_may_have_missed_a_rotation_admit_no_tok
     assert (await http.get("/metrics?local=true")).status_code == 200
     server.settings.directory.orchestrators["b"] = Address("127.0.0.2", 2)
     assert (await http.get("/metrics?local=true")).status_code == 503
-    server.leader = leader  # It accepts the token, and has heard from no node.
+    server.leader = leader  # It accepts the token, although it has no nodes' counts to show.
+    monkeypatch.setattr(leader._freshness, "is_behind", lambda *_, **__: True)
     assert "counts are not yet up to date" in (await http.get("/metrics?local=true")).text
     server.leader = None
     assert (await http.get("/metrics?local=true")).status_code == 200
