@@ -7,6 +7,7 @@ from tasuki.errors import ConflictError
 from tests.cluster.test_up import tasuki
 from tests.p4runtime import test_language
 from tests.p4runtime.test_externs import row
+from tests.p4runtime.test_inheritance import losses
 from tests.p4runtime.test_keeping import instances, met, rates, submit, undo, write
 from tests.p4runtime.test_merging import PLAIN, reconcile, write_a_group
 from tests.p4runtime.test_replication import session
@@ -221,6 +222,22 @@ def test_a_backup_brings_a_gone_deployments_cells_and_counts_and_says_that_later
     assert all(arrays)
     assert (client.registers(switch.name)[0].cells, client.counters(switch.name).arrays) == arrays
     assert (switch.status().register_losses, client.counters(switch.name).losses) == (1, 1)
+
+
+def test_edits_that_overtake_an_undelete_keep_its_cells(switch):
+    client = switch.rig.client
+    assert switch.primary().write((INSERT, HOST), (MODIFY, cell(9))) == ["OK"] * 2
+    cells = client.registers(switch.name)[0].cells
+    client.delete(switch.name)
+    client.stop_cluster()
+    client.undelete(switch.name)
+    assert ("data_loss", "ingress.added") in losses(switch, **PLAIN.keys(keep_entries=False))
+    for max_hops in (20, 21):
+        submit(switch, max_hops=max_hops)
+    client.start_cluster()
+    client.wait_until_live(switch.name, 3)
+    assert cells
+    assert (client.registers(switch.name)[0].cells, switch.status().register_losses) == (cells, 0)
 
 
 def test_undos_go_back_and_forth_between_a_restores_rows_and_those_before_it(new_switch, tmp_path):

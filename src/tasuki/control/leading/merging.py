@@ -55,7 +55,7 @@ from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, 
 from tasuki.rollout.counts.counters import counting_copies
 from tasuki.rollout.model import history
 from tasuki.rollout.model.deployment_records import EntriesChange, HeldFiles, Version
-from tasuki.rollout.model.inheritance import Inheritance
+from tasuki.rollout.model.inheritance import Inheritance, release_with_the_cells
 from tasuki.split import tables_left_out
 from tasuki.values.digests import digest
 from tasuki.writes import KeptEntries
@@ -384,9 +384,11 @@ class Merging:
 
     async def _lost_meanings(self, document: EditDocument) -> LostMeanings:
         """Compare the types of cells, counts and the file's rows with those of the version that serves."""
-        if (serving := self._serving_release) is None:
+        state = self.leader.state
+        deployment = state.deployments.get(self.known.id, self.known)
+        if (serving := release_with_the_cells(state, deployment)) is None:
             return LostMeanings()
-        releases = self.leader.state.releases_of(self.leader.state.deployments.get(self.known.id, self.known))
+        releases = state.releases_of(deployment)
         if {each.build.types_outline for each in releases} == {self.document.request.types_outline}:
             return LostMeanings()
         try:

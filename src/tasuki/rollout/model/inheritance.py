@@ -13,7 +13,7 @@ from dataclasses import dataclass, field, replace
 
 from tasuki.errors import UnavailableError
 from tasuki.forwarding import Register
-from tasuki.rollout.model.deployment_records import Build, Deployment
+from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.state import State, version_key
 from tasuki.shards import Sharding
 
@@ -60,6 +60,15 @@ class Inheritance:
         return set(filter(None, (self.given_presets, self.restored_presets, *self.preset_banks.values())))
 
 
+def release_with_the_cells(state: State, deployment: Deployment) -> Release | None:
+    """Return the release that serves. One that has come back with saved cells stands in until any does."""
+    if serving := state.release(deployment.serving):
+        return serving
+    latest = state.release(deployment.target)
+    has_cells = latest and any(each.id in state.saved_cells for each in latest.build.registers)
+    return latest if has_cells else None
+
+
 def inheritance_of_next(
     state: State,
     deployment: Deployment | None,
@@ -80,7 +89,8 @@ def inheritance_of_next(
     if deployment is None or deployment.target is None:
         return Inheritance()
     serving, latest = state.release(deployment.serving), state.target(deployment)
-    inheritance = Inheritance.of(serving.build) if serving else Inheritance()
+    with_cells = release_with_the_cells(state, deployment)
+    inheritance = Inheritance.of(with_cells.build) if with_cells else Inheritance()
     epoch, restored = (
         latest.build.counter_epoch,
         state.versions.get(version_key(deployment.id, restores or 0)),
