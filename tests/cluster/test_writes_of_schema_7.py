@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from finsy.proto import p4r
 
 from tasuki.control.persistence import opening
 from tests.cluster.test_up import tasuki
@@ -131,3 +132,17 @@ def test_a_written_value_set_outlasts_an_edit(opened):
     switch = opened("sets", 2)
     switch.deploy(**externs.KEYS)
     assert findings(switch, externs.frame(1, kind=3))[0].is_special
+
+
+def test_an_undo_brings_back_a_value_set_that_an_edit_has_discarded(tmp_path):
+    """In a backup of its own, a controller wrote the member 3, and an edit had `keep_entries: false`."""
+    with running_rig(tmp_path) as rig:
+        backup = WRITTEN / "discarded_set.backup"
+        tasuki("store", "restore", backup, "--state", tmp_path, "--yes").check_returncode()
+        rig.client.wait_until_live("switch", 3)
+        answer = rig.client.restore("switch", 2)
+        with ExitStack() as stack:
+            controller = Switch(rig, "switch", 5000, None, stack).primary()
+            (value_set,) = controller.read(p4r.ValueSetEntry())
+    assert [each.match[0].exact.value for each in value_set.members] == [b"\3"]
+    assert answer.restored_rows == 1

@@ -7,11 +7,12 @@ import asyncio
 import contextlib
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
+from itertools import pairwise
 
 import msgspec
 
 from tasuki.control.compiling.builds import catalog_of
-from tasuki.control.compiling.kept_settings import sets_unlike_the_files
+from tasuki.control.compiling.kept_settings import sets_unlike_the_files, written_sets_in
 from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.conversion import Conversion
 from tasuki.entries import Catalog, Contents, ItemChange, ItemKind, Schema, Space
@@ -38,6 +39,7 @@ from tasuki.entries.written import (
 from tasuki.errors import InputError, NotFoundError, UnsupportedError
 from tasuki.p4.key_conversion import CannotFollowError
 from tasuki.rollout import Release
+from tasuki.rollout.model.deployment_records import Version
 from tasuki.writes import log
 from tasuki.writes.replaying import replay
 
@@ -104,6 +106,19 @@ async def record_value_sets(conversion: Conversion) -> None:
                 conversion.replace_version(
                     replace(version, written_sets=dict.fromkeys(names, 0), amended_sets=amended)
                 )
+    for earlier, later in pairwise(each for each in conversion.versions() if not each.is_passed_over):
+        with contextlib.suppress(*_UNREADABLE):
+            await _set_discarded_sets_aside(conversion, earlier, later)
+
+
+async def _set_discarded_sets_aside(conversion: Conversion, earlier: Version, later: Version) -> None:
+    """An undo used to take a version's sets from its document. Now they come back as discarded rows do."""
+    blobs = conversion.blobs
+    if discarded := dict.fromkeys(sorted(earlier.written_sets.keys() - later.written_sets.keys()), 0):
+        sets = await asyncio.to_thread(written_sets_in, await blobs.get_blob(earlier.document), discarded)
+        set_aside = SetAside.decode(await blobs.get_blob(later.set_aside)) if later.set_aside else SetAside()
+        set_aside.value_sets = [sets]
+        await _name_blob(conversion, later.number, "set_aside", set_aside)
 
 
 async def record_writes(conversion: Conversion) -> None:
@@ -161,7 +176,9 @@ async def _keeps_entries(conversion: Conversion, release: Release) -> bool:
     return bool(version and (await conversion.request_of(version)).keep_entries)
 
 
-async def _name_blob(conversion: Conversion, number: int, field: str, record: OwnRows | Ranks | None) -> None:
+async def _name_blob(
+    conversion: Conversion, number: int, field: str, record: OwnRows | Ranks | SetAside | None
+) -> None:
     if record and (version := conversion.version(number)):
         (name,) = await conversion.blobs.put_blobs([encode(record)])
         conversion.replace_version(replace(version, **{field: name}))  # type: ignore[arg-type]
