@@ -53,3 +53,8 @@ def test_the_source_shows_that_a_const_is_a_plain_number(are_bare):
 
 def test_the_numbers_in_an_edits_own_file_are_in_no_doubt():
     assert not any(recodings("compared", is_written=False))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="It looks like a comparison with another const.")
+def test_a_const_that_is_renamed_as_it_changes_is_in_doubt():
+    assert all(recodings("renamed"))

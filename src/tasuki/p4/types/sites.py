@@ -18,10 +18,24 @@ NumbersBySite = tuple[tuple[str, tuple[str, ...]], ...]
 
 _DOTTED_NAME = re.compile(r"(?<![\w.\]])[A-Za-z_]\w*\.(\w+)\b(?![.(\[])")
 _BARE_NAME = re.compile(r"(?<![\w.])[A-Za-z_]\w*(?![\w.(\[<])")
+_CAST = re.compile(r"\(bit<\d+>\)")
+_COMPARISON = re.compile(r"(?<![\w.\]])([\w.\[\]]+) *[=!]= *([\w.\[\]]+) *(?=$|[)?]|&&|\|\|)")
 
 
 def may_name_a_const(quote: str) -> bool:
     return _BARE_NAME.search(quote) is not None
+
+
+def const_compared_with(name: str, quote: str) -> str:
+    """Return the bare name that a quote compares a field or a parameter with, if it compares it just once."""
+    own = name.rpartition(".")[2]
+    others = [
+        other
+        for sides in _COMPARISON.findall(_CAST.sub("", quote))
+        for one, other in (sides, sides[::-1])
+        if one.rpartition(".")[2] == own
+    ]
+    return others[0] if len(others) == 1 and others[0].isidentifier() else ""
 
 
 def may_name_a_member(quote: str, fields: Container[str]) -> bool:

@@ -7,6 +7,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import permutations
 from typing import NamedTuple
 
 import msgspec
@@ -35,7 +36,12 @@ from tasuki.p4.types.shape import (
     Statement,
     TableShape,
 )
-from tasuki.p4.types.sites import guards_of_statements, may_name_a_const, may_name_a_member
+from tasuki.p4.types.sites import (
+    const_compared_with,
+    guards_of_statements,
+    may_name_a_const,
+    may_name_a_member,
+)
 
 _Place = str | tuple[str, str]
 """A holder, or a header and its field."""
@@ -116,7 +122,8 @@ class Uses:
         self._headers = {each.name: (each, layouts.get(each.header_type, {})) for each in raw.headers}
         self._fields = {name.rpartition(".")[2] for each in layouts.values() for name in each}
         self._is_from_p4c = "p4c" in raw.meta.compiler
-        self._site, self._ordinal, self._is_of_consts = "", 0, False
+        self._site, self._ordinal, self._is_of_consts, self._quote = "", 0, False, ""
+        self._parameter_names: dict[str, str] = {}
         self.sources = defaultdict[_Place, set[_Place]](set)
         """For each place, the places that are copied to it."""
         self.from_packets: set[_Place] = set()
@@ -207,6 +214,7 @@ class Uses:
     def _begin(self, site: str, *, is_of_consts: bool = False) -> None:
         """Name the site of the constants that follow, or give "" if they are shown to be literals."""
         self._site, self._ordinal, self._is_of_consts = site if self._is_from_p4c else "", 0, is_of_consts
+        self._quote = ""
 
     def _begin_quoted(self, part: Statement | ConditionalShape | EntryShape, within: str = "") -> None:
         quote = part.source_info.source_fragment[:_LONGEST_QUOTE] if part.source_info else ""
@@ -214,6 +222,7 @@ class Uses:
             self._begin(f"{within} {quote}")
         else:
             self._begin(f"{within} {quote}" if may_name_a_const(quote) else "", is_of_consts=True)
+        self._quote = quote
 
     def _note_site(self, group: TypeGroup, digits: object, *, is_assigned: bool = False) -> None:
         if self._site and (number := number_in(digits)) is not None:
@@ -253,6 +262,7 @@ class Uses:
         self._parameters = [parameter_holder(action.name, each.name) for each in action.runtime_data]
         for holder, parameter in zip(self._parameters, action.runtime_data, strict=True):
             self._add_holder(holder, parameter.bitwidth)
+            self._parameter_names[holder] = parameter.name
         branch = ""
         for primitive in action.primitives:
             quote = primitive.source_info.source_fragment[:_LONGEST_QUOTE] if primitive.source_info else ""
@@ -354,7 +364,7 @@ class Uses:
 
     def _read_expression(self, expression: Operand, quoted_name: str) -> None:
         """The `quoted_name` is of the outermost comparison alone."""
-        waiting = [expression]
+        waiting, compared = [expression], defaultdict[_Place, list[object]](list)
         while waiting:
             operation = _unwrapped(waiting.pop())
             if not operation.op:
@@ -363,10 +373,26 @@ class Uses:
             waiting += [*sides, operation.cond] if operation.cond else sides
             if operation.op in ("==", "!="):
                 self._join(sides, quoted_name, is_quoted=True)
+                for one, other in permutations(map(_unwrapped, sides), 2):
+                    if other.type == "hexstr" and (
+                        place := self._place(one) or self._place_within_casts(one)
+                    ):
+                        compared[place].append(other.value)
             elif operation.op != "?":
                 self._note_numbers(sides, is_arithmetic=operation.op in _ARITHMETIC)
                 self._note_signs(operation.op, sides)
             quoted_name = ""
+        for place, constants in compared.items():
+            self._note_compared_consts(place, constants)
+
+    def _note_compared_consts(self, place: _Place, constants: Sequence[object]) -> None:
+        """A `const`'s name outlasts an edit of its condition. p4c quotes none that a function returns."""
+        own_name = place[1] if isinstance(place, tuple) else self._parameter_names.get(place, "")
+        name = const_compared_with(own_name, self._quote) if len(constants) == 1 else ""
+        site = name if self._quote else f"unquoted {own_name}"
+        for number in map(number_in, constants if site and self._is_from_p4c else ()):
+            if number is not None:
+                self.group(place).const_uses.append(ConstUse(site, number, is_assigned=False))
 
     def _note_numbers(self, operands: Iterable[Operand], *, is_arithmetic: bool) -> None:
         for place in filter(None, map(self._place, _alternatives(operands))):

@@ -20,6 +20,11 @@ OF_AN_ENUM = {
     "compared": {"use": _COMPARED},
     "in_a_longer_condition": {"use": "if (hdr.h.a == 2 && BLOCKED != meta.mode) { hdr.h.b = 0; }"},
     "in_a_rewritten_condition": {"use": "if (meta.mode $operator BLOCKED) { hdr.h.b = 0; }"},
+    "beside_a_rewritten_condition": {
+        "use": "if (hdr.h.a == $first && meta.mode == BLOCKED) { hdr.h.b = 0; }"
+    },
+    "under_a_cast": {"use": "if ((bit<8>) meta.mode == (bit<8>) BLOCKED) { hdr.h.b = 0; }"},
+    "in_a_function": {"use": "if (is_blocked(meta.mode)) { hdr.h.b = 0; }"},
     "assigned": {"use": "if (hdr.h.b == 1) { meta.mode = BLOCKED; }"},
     "member_is_a_const": {"use": "if (hdr.h.b == 1) { meta.mode = mode_t.DENY; }"} | _OF_CONSTS,
     "in_a_switch": {"use": "switch (meta.mode) {\nBLOCKED: { hdr.h.b = 0; }\ndefault: { hdr.h.b = 7; }\n}"},
@@ -40,7 +45,12 @@ OF_A_NUMBER = {
 }
 """In these, p4c's JSON shows that the stored numbers keep their meaning."""
 
-USES = OF_AN_ENUM | OF_A_NUMBER | {"plain_const": _NUMBER | {"use": "if (meta.mode == TWO) { hdr.h.b = 0; }"}}
+USES = {
+    **OF_AN_ENUM,
+    **OF_A_NUMBER,
+    "plain_const": _NUMBER | {"use": "if (meta.mode == TWO) { hdr.h.b = 0; }"},
+    "renamed": {"use": "const mode_t BAD$first = mode_t.DENY;\nif (meta.mode == BAD$first) { hdr.h.b = 0; }"},
+}
 
 
 def source(use: str, *, is_edited: bool) -> str:

@@ -10,6 +10,7 @@ enum bit<8> mode_t {
     DENY = $deny
 }
 const mode_t BLOCKED = mode_t.DENY;
+bool is_blocked(in mode_t mode) { return mode == BLOCKED; }
 
 header h_t { bit<8> a; bit<8> b; }
 struct headers_t { h_t h; }
