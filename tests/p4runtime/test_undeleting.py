@@ -224,6 +224,16 @@ def test_a_backup_brings_a_gone_deployments_cells_and_counts_and_says_that_later
     assert (switch.status().register_losses, client.counters(switch.name).losses) == (1, 1)
 
 
+def test_a_restore_returns_once_no_edit_can_overtake_it(new_switch, tmp_path):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[route(1, 11)])
+    backup = Backup(switch, tmp_path)
+    write(switch, delete=[route(1)])
+    assert "acknowledged and live" in backup.try_to_restore().stdout
+    switch.deploy(**PLAIN.keys(route(2, 22)))
+    assert routes_met(switch, 1, 2) == [11, 22]
+
+
 def test_edits_that_overtake_an_undelete_keep_its_cells(switch):
     client = switch.rig.client
     assert switch.primary().write((INSERT, HOST), (MODIFY, cell(9))) == ["OK"] * 2

@@ -206,15 +206,21 @@ def _restore_one(
     _warn(faults)
     parcel = asyncio.run(parcel_of(copy, name))
     with Client.from_state(state) as client:
-        present = [f"version {each.version}" for each in client.deployments() if each.name == name]
-        instead = f"instead of its {present[0]} and its present rows" if present else "as a new deployment"
+        present = next((each for each in client.deployments() if each.name == name), None)
+        instead = (
+            f"instead of its version {present.version} and its present rows"
+            if present
+            else "as a new deployment"
+        )
         typer.echo(f"{name} gets the backup's version {parcel.remains.version.number} and rows, {instead}.")
         if is_dry_run:
             return
         if asks:
             typer.confirm("Restore it?", abort=True)
         send = partial(client.restore_from_backup, name, msgspec.json.encode(parcel), accept_loss=accept_loss)
-        if not submit(Session(client, as_json=False), name, send, wait_s=None):
+        # An edit starts from the version that serves, so one that overtook the restore would cancel it.
+        waits = present and present.serving and present.state != "paused"
+        if not submit(Session(client, as_json=False), name, send, wait_s=300 if waits else None):
             raise typer.Exit(ExitCode.REFUSED)
 
 
