@@ -50,7 +50,7 @@ just after `tasuki apply` brings no file, so it would have taken the applied row
 | an earlier test | An edit that waits for room is tried on a draft in which its predecessor has gone live. That looked like a changed inheritance, and the edit failed. |
 | reading | Rows that came and went behind a pause each left a note for good. |
 
-On 0.7.0, 3 of 33 short histories on a cluster differed from the new model.
+On 0.7.0, 3 of 33 short histories on a cluster differed from the new model. With the new design, none of the last 1,669 did (14 steps each), nor any of 2,200 in memory (25 steps each).
 
 ## The cost
 
