@@ -9,7 +9,13 @@ from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
-from tasuki.wire.process_probe import ProcessState, ProcessStates, state_of_process
+from tasuki.wire.process_probe import (
+    DISK_PATIENCE_S,
+    DiskWaits,
+    ProcessState,
+    ProcessStates,
+    state_of_process,
+)
 from tests.emulator.node.rig import directory_of
 from tests.support.graphs import square
 from tests.support.keyrings import keyring
@@ -41,7 +47,7 @@ async def test_a_process_of_which_any_thread_wants_a_core_is_told_from_one_that_
             process.kill()
 
 
-async def test_a_process_that_waits_in_the_kernel_as_for_its_disk_is_not_working(tmp_path):
+async def test_a_process_that_waits_in_the_kernel_as_for_its_disk_is_given_some_seconds(tmp_path):
     """The parent of a `posix_spawn` is in that state until the child has opened its files."""
     os.mkfifo(pipe := tmp_path / "pipe")
     opening = os.POSIX_SPAWN_OPEN, 0, str(pipe), os.O_RDONLY, 0
@@ -51,8 +57,12 @@ async def test_a_process_that_waits_in_the_kernel_as_for_its_disk_is_not_working
             stat = Path(f"/proc/{process.pid}/task/{process.pid}/stat")
             await until(lambda: stat.read_text().rpartition(")")[2].split()[0] == "D")
             await until(lambda: state_of_process(process.pid) is ProcessState.UNKNOWN)
+            waits, seconds = DiskWaits(), range(3 * int(DISK_PATIENCE_S))
+            assert [now_s for now_s in seconds if waits.is_brief(process.pid, now_s)] == [0, 1, 2, 3]
+            assert waits.is_brief(process.pid, 60), "It has answered meanwhile, so nobody has asked."
         finally:
             os.close(os.open(pipe, os.O_WRONLY))
+    assert not waits.is_brief(process.pid, 61)
 
 
 async def test_the_answer_of_a_process_probe_expires_once_the_probe_is_gone():

@@ -6,10 +6,10 @@
 
 **Cause.** The owner writes a mapped file, and waited for it in state `D`. The process probe called that working, so neighbours waited 54 s. They then logged before they fenced, on the same disk.
 
-**Fix.** Only a thread that wants a core is working, so such a switch is fenced like a paused one. A node writes its log on a thread, and waits for that 0.1 s at most.
+**Fix.** Only a thread that wants a core is working, so such a switch is fenced, [after about 7 s](a-short-stall-of-a-disk-lost-packets.md). A node writes its log on a thread, and waits for that 0.1 s at most.
 
-**Not mended.** In the one run since, the switch was shown as down within 8 s. But packets still waited 15 s, and 24,000 were lost from 13 s on. That was not traced. The switch itself still stops (`tests/emulator/node/test_stalled_disks.py`). A ring in `/dev/shm` would keep it going until the ring is full. But a kill followed by an emptied `/dev/shm` or a moved folder would then lose half a second of writes, which the ring on the disk keeps.
+**Not mended.** Packets still waited 15 s after this, for [another cause](a-first-copy-stopped-a-rack-on-a-stalled-disk.md). The switch itself still stops (`tests/emulator/node/test_stalled_disks.py`). A ring in `/dev/shm` would keep it going until the ring is full. But a kill followed by an emptied `/dev/shm` or a moved folder would then lose half a second of writes, which the ring on the disk keeps.
 
 **Test.** `test_a_process_that_waits_in_the_kernel…` in `tests/wire/test_process_probe.py`, and `tests/system/test_logs.py`.
 
-**Cost.** A switch that waits a second for its disk, or for swap, now costs what a paused one does.
+**Cost.** A switch that waits 7 s for its disk, or for swap, now costs what a paused one does.

@@ -9,9 +9,10 @@ import msgspec
 
 from tasuki.fabric import Demand, Port, StageLayout, StageUse
 from tasuki.forwarding.cpu_port import UNREAD
-from tasuki.forwarding.entries import Forward, Register, RouteEntry, Run
+from tasuki.forwarding.entries import Arbiter, Export, Forward, Import, Register, RouteEntry, Run
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import Holding, ReplicaSet
+from tasuki.p4 import is_added
 
 TICK_S = 0.05
 """A node sends its registers' changes at least this often."""
@@ -193,6 +194,14 @@ class NodeRoutes:
         """Whether the node just passes packets from neighbour to neighbour."""
         is_plain = all(isinstance(entry.action, Forward) for entry in self.entries)
         return is_plain and not (self.ports or self.waits or self.invitations)
+
+    @property
+    def has_a_tenants_register(self) -> bool:
+        """Whether the node keeps a copy of a register that is neither a meter's buckets nor a stash."""
+        actions = [entry.action for entry in self.entries]
+        run = [self.bindings[each.segment].registers for each in actions if isinstance(each, Run)]
+        streamed = [each.registers for each in actions if isinstance(each, Export | Import | Arbiter)]
+        return any(not is_added(register.name) for registers in (*run, *streamed) for register in registers)
 
     def demand_by_vni(self) -> dict[int, PortDemand]:
         by_port = {port.port: PortDemand() for port in self.ports}

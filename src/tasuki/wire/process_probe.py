@@ -43,6 +43,8 @@ _IN_REACH_FOR_S = 1.2
 # A question with no answer after that time shows, for this long, that the way to its machine is strained.
 _PROMPT_S, _STRAINED_FOR_S = 0.1, 10.0
 _QUESTIONS_IN_A_SAMPLE = 4
+DISK_PATIENCE_S = 4.0
+"""With `_GOOD_FOR_S`, a node that waits for its disk gets as long as one on a busy machine."""
 _MOST_AT_ONCE = 1024
 
 
@@ -56,7 +58,7 @@ class ProcessState(enum.IntEnum):
 
 
 # By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, and one that waits for
-# its disk may do so for ever. Neither is reported as working.
+# its disk may do so for ever. Neither is reported as working, but see `DiskWaits`.
 _STATES = {"R": ProcessState.WORKING} | dict.fromkeys("TtZX", ProcessState.STOPPED)
 
 
@@ -162,12 +164,33 @@ def state_of_process(pid: int | None) -> ProcessState:
     """
     if pid is None:
         return ProcessState.GONE
+    return next((_STATES[each] for each in _thread_states(pid) if each in _STATES), ProcessState.UNKNOWN)
+
+
+def _thread_states(pid: int) -> Iterator[str]:
     with contextlib.suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
-            state = (thread / "stat").read_bytes().rpartition(b")")[2][1:2].decode()
-            if state in _STATES:
-                return _STATES[state]
-    return ProcessState.UNKNOWN
+            yield (thread / "stat").read_bytes().rpartition(b")")[2][1:2].decode()
+
+
+class DiskWaits:
+    """Tells a disk that is slow from one that has stalled, by how long a process has been seen to wait.
+
+    A busy disk or a snapshot holds a process up for seconds. To fence it then would lose the packets that it
+    has been sent, and its backup may well wait for the same disk.
+    """
+
+    def __init__(self) -> None:
+        self._seen: dict[int, tuple[float, float]] = {}  # By pid, when it was first and last seen to wait.
+
+    def is_brief(self, pid: int, now_s: float) -> bool:
+        """Say whether a process waits for a disk, and has not for long. Only silent nodes are asked about."""
+        self._seen = {each: seen for each, seen in self._seen.items() if now_s - seen[1] < _GOOD_FOR_S}
+        since_s, _ = self._seen.pop(pid, (now_s, now_s))
+        if "D" not in _thread_states(pid):
+            return False
+        self._seen[pid] = since_s, now_s
+        return now_s - since_s < DISK_PATIENCE_S
 
 
 def state_of_stock_node(agent_pid: int, disk: Path) -> ProcessState:

@@ -32,6 +32,7 @@ from tasuki.wire.process_probe import (
     LEAVE_SIGNAL,
     LONGEST_STAY_S,
     RING_FILE,
+    DiskWaits,
     ProcessState,
     state_of_process,
     state_of_stock_node,
@@ -81,6 +82,7 @@ class Supervisor:
         self._latest: dict[str, Child] = {}
         self._lives: dict[str, Life] = {}
         self._node_names: dict[int, str] = {}
+        self._disk_waits = DiskWaits()
         self._stopped: set[str] = set()
         self._members_that_died: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -264,11 +266,13 @@ class Supervisor:
         name = self._node_names.get(device_id)
         if name is None or (child := self._latest.get(name)) is None:
             return ProcessState.GONE
-        if child.running and name in self._agents:
-            return state_of_stock_node(child.pid, self._state.disk(name))
-        if child.running:
-            return state_of_process(child.pid)
-        return ProcessState.GONE_WITH_CELLS if self._are_cells_awaited(name) else ProcessState.GONE
+        if not child.running:
+            return ProcessState.GONE_WITH_CELLS if self._are_cells_awaited(name) else ProcessState.GONE
+        is_stock, disk = name in self._agents, self._state.disk(name)
+        state = state_of_stock_node(child.pid, disk) if is_stock else state_of_process(child.pid)
+        if state is ProcessState.UNKNOWN and self._disk_waits.is_brief(child.pid, time.monotonic()):
+            return ProcessState.WORKING
+        return state
 
     def _are_cells_awaited(self, name: str) -> bool:
         """A killed node that stays down stands for a switch that has failed, and its disk with it."""

@@ -300,6 +300,7 @@ class Device:
                 prepare = functools.partial(self._prepare_routes, change, returning)
                 is_large = sum(map(len, change.add_routes)) > _LARGE_ROUTES_BYTES
                 routes = await in_worker(prepare) if is_large else prepare()
+                await self.node.prepare_log(routes[number] for number in routes.keys() - self.routes.keys())
                 self._check_routes(routes, tables)
                 authorise()
                 self.node.restrict_senders(change.senders)

@@ -279,6 +279,11 @@ class Node:
         """Readies routes for `install`. It needs no turn, and may run on any thread."""
         self._machine.prepare(checked)
 
+    async def prepare_log(self, coming: Iterable[NodeRoutes]) -> None:
+        """Readies the disk if some routes have a register to log. A disk that stalls holds up only this."""
+        if self._log and any(routes.has_a_tenants_register for routes in coming):
+            await self._log.prepare()
+
     def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
         """Takes on its part of a fabric that has changed, while traffic flows."""
         moved = self._directory.learn(added)

@@ -45,7 +45,7 @@ class RegisterLog:
         self.ring = files.ring_in_memory()
         self._folder = folder
         self._name = secrets.token_bytes(files.NAME_BYTES)
-        self._is_in_use = self._is_ring_on_disk = False
+        self._is_in_use = self._has_files = self._is_ring_on_disk = False
         self._lock = threading.Lock()  # For all below, and for taking from the ring.
         self._file: LogFile | None = None  # None while the disk fails.
         self._after_checkpoint: list[bytes] | None = None  # The frames since one that is being written.
@@ -78,9 +78,14 @@ class RegisterLog:
         """Sync a last checkpoint. The caller holds the node's turn, and ends the process within it."""
         if checkpoint := self._machine.freeze(is_final=True)():
             self._write_now(checkpoint, is_the_last=True)
-        elif self._is_in_use:
+        elif self._has_files:
             self._remove_files()
         self.close()
+
+    async def prepare(self) -> None:
+        """Make the files for a first copy ahead of its turn, so that no packet waits for the disk."""
+        if not self._has_files:
+            await asyncio.to_thread(self._make_files)
 
     # For the machine
 
@@ -182,16 +187,23 @@ class RegisterLog:
 
     def _begin(self) -> None:
         """The node has just got its first copy to log. Any others are meters', which are in no record."""
+        self._make_files()
         self._is_in_use = True
-        with self._noting_failure():
-            self._file = LogFile.draft(self._folder, self._name, self._end, ())
-            self._file.take_the_place()
-        self._compact_at = self._end + _LEAST_BYTES_AFTER_A_CHECKPOINT
-        self._put_ring_on_disk()
         self._woken.set()
 
+    def _make_files(self) -> None:
+        with self._lock:
+            if self._has_files:
+                return
+            with self._noting_failure():
+                self._file = LogFile.draft(self._folder, self._name, self._end, ())
+                self._file.take_the_place()
+            self._compact_at = self._end + _LEAST_BYTES_AFTER_A_CHECKPOINT
+            self._put_ring_on_disk()
+            self._has_files = True
+
     def _end_use(self) -> None:
-        self._is_in_use = self._is_ring_on_disk = False
+        self._is_in_use = self._has_files = self._is_ring_on_disk = False
         self.ring, self._file, self._end, self._synced = files.ring_in_memory(), None, 0, 0
         self._name = secrets.token_bytes(files.NAME_BYTES)
         self._remove_files()
@@ -246,7 +258,7 @@ class RegisterLog:
 
     def _write_now(self, checkpoint: Checkpoint, *, is_the_last: bool = False) -> None:
         with self._lock, self._noting_failure():
-            self._after_checkpoint, position = None, files.end_of(self.ring)
+            self._has_files, self._after_checkpoint, position = True, None, files.end_of(self.ring)
             self._compact_at = position + max(_LEAST_BYTES_AFTER_A_CHECKPOINT, _unpacked_bytes(checkpoint))
             draft = LogFile.draft(self._folder, self._name, position, checkpoint, files.LAST_DRAFT)
             draft.sync()
