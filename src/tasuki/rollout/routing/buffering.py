@@ -14,7 +14,9 @@ hold back a drain, since the packets go to wait on another switch: see `relocati
 """
 
 import dataclasses
+from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
+from functools import cache, partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -167,15 +169,23 @@ def _groups_without_route(
             if isinstance(entry.action, Ingress):
                 ahead.append(NextHop(endpoint, index))
     seen: set[NextHop] = set()
+    is_dead = cache(partial(_is_link_dead, situation, current))
+    # By node, the lists of hops that have been followed, and have a live one. A last segment's entries have
+    # theirs in common, and there are as many groups as pairs of ports.
+    sound: defaultdict[str, set[tuple[NextHop, ...]]] = defaultdict(set)
     while ahead:
         at = ahead.pop()
-        for number, hops in entries[at.node][at.entry].groups.items():
-            if number == TO_STANDBY:
+        groups = entries[at.node][at.entry].groups
+        if sound[at.node].issuperset(groups.values()):
+            continue
+        for number, hops in groups.items():
+            if number == TO_STANDBY or hops in sound[at.node]:
                 continue
             group = _NextHopGroup(at.node, at.entry, number)
-            live = [hop for hop in hops if not _is_link_dead(situation, current, at.node, hop.node)]
-            live = [hop for hop in live if hop.node not in silent]
-            if not live and (hops or _wait_at(current, group)):
+            live = [hop for hop in hops if not is_dead(at.node, hop.node) and hop.node not in silent]
+            if live:
+                sound[at.node].add(hops)
+            elif hops or _wait_at(current, group):
                 yield group
             if not live and _has_restarted(situation, current, at.node):
                 live = list(hops)  # What the rack sent before may still be on its way.

@@ -6,10 +6,10 @@ which other places are known. Packets that were resumed before keep the turn tha
 ranked within it. A *turn* is the tuple of those numbers, and a lower one goes first.
 """
 
-from collections.abc import Collection
-from graphlib import TopologicalSorter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import chain
 
-from tasuki.forwarding import UNRUN, NextHop, Turn
+from tasuki.forwarding import UNRUN, NextHop, RouteEntry, Turn
 from tasuki.rollout.model.generation_records import Generation
 
 _Place = tuple[str, int, int]
@@ -17,23 +17,30 @@ _Place = tuple[str, int, int]
 
 
 def turns(generation: Generation, places: Collection[_Place]) -> dict[_Place, Turn]:
-    entries = generation.routing.entries
-    after: dict[_Place, list[_Place]] = {}
-    ahead = list(places)
+    entries, ranked = generation.routing.entries, {}
+    lengths: dict[NextHop, int] = {}
+    for node, entry, group in places:
+        hops = [NextHop(node, entry)] if group == UNRUN else entries[node][entry].groups.get(group, ())
+        _measure(entries, hops, lengths)
+        height = max(map(lengths.__getitem__, hops), default=0)
+        ranked[node, entry, group] = (*(entries[node][entry].turn or [generation.number]), height)
+    return ranked
+
+
+def _measure(
+    entries: Mapping[str, Sequence[RouteEntry]], starts: Iterable[NextHop], lengths: dict[NextHop, int]
+) -> None:
+    """Adds to `lengths` how many groups the longest way from an entry takes, for these and all after them.
+
+    It goes by entries, since a last segment has a group for each pair of ports.
+    """
+    ahead = list(starts)
     while ahead:
-        if (place := ahead.pop()) not in after:
-            node, entry, group = place
-            hops = [NextHop(node, entry)] if group == UNRUN else entries[node][entry].groups.get(group, ())
-            after[place] = [
-                (hop.node, hop.entry, each)
-                for hop in hops
-                if hop.node in entries  # Otherwise it has been retired.
-                for each in entries[hop.node][hop.entry].groups
-            ]
-            ahead += after[place]
-    heights: dict[_Place, int] = {}
-    for place in TopologicalSorter(after).static_order():
-        heights[place] = max((heights[each] + 1 for each in after[place]), default=0)
-    return {
-        each: (*(entries[each[0]][each[1]].turn or [generation.number]), heights[each]) for each in places
-    }
+        if (at := ahead.pop()) in lengths:
+            continue
+        groups = entries[at.node][at.entry].groups if at.node in entries else {}  # It may have been retired.
+        onward = set(chain.from_iterable(groups.values()))
+        if unmeasured := onward.difference(lengths):
+            ahead += [at, *unmeasured]
+        else:
+            lengths[at] = bool(groups) + max(map(lengths.__getitem__, onward), default=0)
