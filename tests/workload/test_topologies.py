@@ -230,3 +230,18 @@ def test_graphml_needs_none_of_its_optional_attributes(tmp_path):
     </graphml>"""
     fabric, _ = imported(tmp_path / "drawn.graphml", text)
     assert (sorted(fabric.switches), fabric.capacity_mbps["east", "b"]) == (["b", "east"], 250)
+
+
+def test_graphml_may_have_a_key_for_each_type_of_an_attribute(tmp_path):
+    text = """<graphml>
+      <key id="real" for="edge" attr.name="mbps" attr.type="double"><default>10</default></key>
+      <key id="whole" for="edge" attr.name="mbps" attr.type="long"/>
+      <graph>
+        <node id="a"/><node id="b"/><node id="c"/>
+        <edge source="a" target="b"><data key="real">2.5</data></edge>
+        <edge source="b" target="c"><data key="whole">100</data></edge>
+        <edge source="a" target="c"/>
+      </graph>
+    </graphml>"""
+    fabric, _ = imported(tmp_path / "mixed.graphml", text)
+    assert [fabric.capacity_mbps[tuple(ends)] for ends in ("ab", "bc", "ac")] == [2.5, 100, 10]

@@ -192,15 +192,19 @@ def _from_graphml(path: Path) -> SourceTopology:
 
 
 def _graphml_data(element: ElementTree.Element, kind: str, keys: list[ElementTree.Element]) -> dict[str, str]:
-    """Return a node's or an edge's attributes as text. A key with no name goes by its id."""
-    given = {data.get("key"): data.text or "" for data in element.iterfind("{*}data")}
-    return {
-        key.get("attr.name") or key.get("id", ""): given.get(
-            key.get("id"), key.findtext("{*}default", "")
-        ).strip()
-        for key in keys
-        if key.get("for", "all") in (kind, "all")
-    }
+    """Return a node's or an edge's attributes as text.
+
+    A key with no name goes by its id. Several keys may have one name, as NetworkX writes one for each type.
+    """
+    names, found = {}, {}
+    for key in (each for each in keys if each.get("for", "all") in (kind, "all")):
+        name = names[key.get("id")] = key.get("attr.name") or key.get("id", "")
+        if default := key.findtext("{*}default", "").strip():
+            found[name] = default
+    for data in element.iterfind("{*}data"):
+        if data.get("key") in names:
+            found[names[data.get("key")]] = (data.text or "").strip()
+    return found
 
 
 def _speed_mbps(edge: Mapping[str, str]) -> float | None:
