@@ -46,6 +46,10 @@ async def capture_own(
     entered = size_bytes = 0
     deadline_s = time.monotonic() + wanted.duration_s
     async with tapping(leader, deployment, with_outputs=True) as tap:
+        # The racks begin first, or they would miss the deliveries of the first packets.
+        await tap.read(
+            port.endpoint for port in serving(leader.situation(), deployment)[1].chain.service.ports
+        )
         while True:
             generation, release = serving(situation := leader.situation(), deployment)
             ports, away = release.chain.service.ports, set(filterfalse(situation.up, generation.invited))
