@@ -325,6 +325,18 @@ def test_the_guard_does_not_count_the_time_for_which_a_rack_is_down(tmp_path):
             assert client.wait_for_guard("app", 2).state == "passed"
 
 
+def test_the_guard_judges_an_edit_while_a_rack_stays_down(tmp_path):
+    with running_rig(tmp_path / "state") as rig:
+        client, vni = rig.client, rig.vni()
+        rig.deploy("app", vni, **FIREWALL)
+        rig.cluster.signal(signal.SIGSTOP, RACKS[1])
+        with sending(rig, vni, REQUEST):
+            eventually(lambda: client.verdicts("app").lost > 100)
+            version = guarded_edit(rig, "app", body(vni, **BROKEN))
+            assert client.wait_for_guard("app", version).state == "undone"
+        rig.cluster.signal(signal.SIGCONT, RACKS[1])
+
+
 def test_an_edit_that_breaks_checksums_is_found_before_any_packet_meets_it(rig, tmp_path):
     vni, file = rig.vni(), tmp_path / "summed.json"
     rig.deploy("summed", vni, **FIREWALL)

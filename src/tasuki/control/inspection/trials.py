@@ -185,7 +185,10 @@ async def _live(leader: Leader, deployment: Deployment) -> TraceInputs | None:
 
 
 async def read_verdicts(leader: Leader, deployment: Deployment) -> api.Verdicts:
-    """Ask the endpoints and the hosts for their counts, all at once. Their reports are seconds apart."""
+    """Ask the endpoints and the hosts for their counts, all at once. Their reports are seconds apart.
+
+    The switches between them are asked too, for what they have lost. A reading is whole without them.
+    """
     situation, counts = leader.situation(), {}
     generation, release = serving(situation, deployment)
     nodes = {*release.switches, *(port.endpoint for port in release.chain.service.ports)}
@@ -198,14 +201,15 @@ async def read_verdicts(leader: Leader, deployment: Deployment) -> api.Verdicts:
             async with asyncio.timeout(_COUNTS_WITHIN_S):
                 counts[node] = await leader.fleet.packet_counts(node, deployment.id)
 
-    await asyncio.gather(*map(ask, in_reach))
+    await asyncio.gather(*map(ask, filter(situation.up, nodes | generation.routing.entries.keys())))
     is_steady = is_live and serving(leader.situation(), deployment)[0].number == generation.number
+    own = [counts[node] for node in in_reach if node in counts]
     return api.Verdicts(
-        version=release.version if is_steady and len(counts) == len(in_reach) else None,
+        version=release.version if is_steady and counts.keys() >= set(in_reach) else None,
         generation=generation.number,
         nodes=tuple(in_reach),
-        packets=sum(each.get(kind, 0) for each in counts.values() for kind in ("entered", "replicated")),
-        dropped=sum(each.get(reason, 0) for each in counts.values() for reason in api.OWN_DROPS),
-        delivered=sum(each.get("delivered", 0) for each in counts.values()),
+        packets=sum(each.get(kind, 0) for each in own for kind in ("entered", "replicated")),
+        dropped=sum(each.get(reason, 0) for each in own for reason in api.OWN_DROPS),
+        delivered=sum(each.get("delivered", 0) for each in own),
         lost=sum(each.get(reason, 0) for each in counts.values() for reason in api.FAILURE_DROPS),
     )

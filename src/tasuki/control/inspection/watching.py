@@ -28,6 +28,8 @@ from tasuki.rollout.model.predecessors import baseline
 BASELINE_S = 2.0
 _SAMPLING = Sampling(2000, BASELINE_S)
 _READ_EVERY_S = 0.25
+_LOSSES = frozenset({"losses"})
+"""The outage of a stretch in which the fabric lost most packets, with no rack or path to explain that."""
 _LONGEST_BLINDNESS_S = 60.0
 """Readings that cannot be compared, as during a flip or a failure, make a watch longer by at most this."""
 _LONGEST_WAIT_FOR_A_ROLLOUT_S = 10.0
@@ -131,11 +133,14 @@ async def watch(leader: Leader, deployment: Deployment, number: int, guard: Guar
 
 
 async def _steady_tallies(leader: Leader, deployment: Deployment) -> AsyncGenerator[WatchedCounts, None]:
-    """Yield what the serving version has done so far. Another version or outage begins a new tally."""
+    """Yield what the serving version has done so far. Another version or outage begins a new tally.
+
+    Losses do not, since nodes count them in bursts.
+    """
     tally = WatchedCounts()
     async with contextlib.aclosing(_stretches(leader, deployment, BASELINE_S)) as stretches:
         async for stretch in stretches:
-            is_steady = (tally.version, tally.outages) == (stretch.version, stretch.outages)
+            is_steady = tally.version == stretch.version and tally.outages ^ stretch.outages <= _LOSSES
             tally = tally.plus(stretch) if is_steady else stretch
             yield tally
 
@@ -154,8 +159,8 @@ async def _stretches(
         if now and now.version and last and _are_comparable(last, now):
             packets, dropped = now.packets - last.packets, now.dropped - last.dropped
             delivered = now.delivered - last.delivered
-            if now.lost - last.lost > delivered:
-                outages |= {"losses"}
+            if not outages and now.lost - last.lost > delivered + dropped:
+                outages = _LOSSES
             yield WatchedCounts(now_s - last_s, packets, dropped, delivered, now.version, outages)
         elif now and now.version:
             yield WatchedCounts(version=now.version, outages=outages)
