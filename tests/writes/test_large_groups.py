@@ -197,6 +197,17 @@ def test_a_stock_switch_takes_groups_of_eight_members_for_each_row_of_its_table(
     assert leader.write((DELETE, one_shot(0)), (INSERT, one_shot(15, 2))) == []
 
 
+def test_rows_with_equal_groups_share_their_room_on_a_stock_switch():
+    leader, equal = Leader(is_stock=True), one_shot(0).calls
+    assert not leader.write(*((INSERT, row(n, calls=equal)) for n in range(20)))
+    assert not misfits(leader.contents, leader.schema, selecting(max_size=256)[1], is_stock=True)
+    assert not leader.write(*((INSERT, one_shot(n)) for n in range(20, 35)))
+    for key in range(20):
+        assert leader.write((INSERT, one_shot(35, 2))) == [Code.RESOURCE_EXHAUSTED]
+        assert not leader.write((DELETE, row(key, calls=equal)))
+    assert not leader.write((INSERT, one_shot(35, 2)))
+
+
 def test_an_edit_cannot_keep_more_written_groups_than_a_stock_switch_has_room_for():
     leader, (_, smaller) = Leader(is_stock=True), selecting(max_size=256)
     assert not leader.write(*((INSERT, one_shot(n)) for n in range(5)))

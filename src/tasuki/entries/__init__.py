@@ -4,6 +4,7 @@
 updates      what a controller writes, and why that may be rejected
 schema       what one version allows
 groups       how much room groups of actions may take
+distinct_groups  counts equal groups once, as a stock switch holds them
 items        the packed form in which all of it is kept, logged and sent
 contents     the present entries, and what an update does to them
 partial      a modification that gives only some parts of its row

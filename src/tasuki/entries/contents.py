@@ -12,6 +12,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
+from tasuki.entries.distinct_groups import DistinctGroups
 from tasuki.entries.items import Body, Changes, ItemChange, ItemKind, ShallowBody, Space
 from tasuki.entries.packed import PackedRows, is_worth_packing, open_in_steps, size_bytes_of
 from tasuki.entries.schema import CheckedUpdate, Schema
@@ -53,6 +54,7 @@ class Contents:
         self._free_cells: dict[Space, tuple[int, set[int | None]]] = {}
         # For each space whose groups have been asked about: the calls of all their lists.
         self._listed_calls: dict[Space, int] = {}
+        self._distinct_groups: dict[Space, DistinctGroups] = {}  # Likewise, for stock switches.
         self.fixed_views: list[FixedView] = []
         for space, held in (spaces or {}).items():
             deque(self.fill(space, held), maxlen=0)
@@ -61,12 +63,13 @@ class Contents:
         """Add many items, none with sources, to an empty space. It yields after each chunk."""
         yield from open_in_steps(held, self.spaces[space])
         self._listed_calls.pop(space, None)
+        self._distinct_groups.pop(space, None)
         self.size_bytes += size_bytes_of(held)
 
     def is_plain(self, space: Space) -> bool:
         """Say whether a space holds rows that have no sources, and that no index tracks."""
         is_followed = space in self._listed_calls or space in self._free_cells or space in self._with_sources
-        return space.kind is ItemKind.ROW and not is_followed
+        return space.kind is ItemKind.ROW and not (is_followed or space in self._distinct_groups)
 
     def put_all(
         self, space: Space, keys: list[bytes], values: list[bytes], olds: Sequence[bytes | None]
@@ -134,6 +137,8 @@ class Contents:
         if space in self._listed_calls:
             self._listed_calls[space] += items.own_calls_in(space.kind, value) if value else 0
             self._listed_calls[space] -= items.own_calls_in(space.kind, old) if old else 0
+        if space in self._distinct_groups:
+            self._distinct_groups[space].replace(old, value)
         if space in self._free_cells:
             _, free = self._free_cells[space]
             free.update([_cell_in(old)] if old else [])
@@ -145,10 +150,15 @@ class Contents:
         return sum(self._calls_in(space) * size for space, size in schema.call_bytes.items())
 
     def members_by_table(self, schema: Schema) -> dict[str, int]:
-        """Count the members of the groups that each table with a selector has, or may name."""
+        """Count the members of the groups that each table with a selector has, or may name.
+
+        Rows with equal groups share one, as they do on a stock switch.
+        """
         members = {}
         for name in (name for name, table in schema.tables.items() if table.has_selector):
-            members[name] = self._calls_in(Space(ItemKind.ROW, name))
+            if (space := Space(ItemKind.ROW, name)) not in self._distinct_groups:
+                self._distinct_groups[space] = DistinctGroups(self.spaces.get(space, {}).values())
+            members[name] = self._distinct_groups[space].members
             if profile := schema.profile_by_table.get(name):
                 members[name] += self._calls_in(Space(ItemKind.GROUP, profile.name))
         return members

@@ -38,7 +38,7 @@ def _require_room(job: MergeTask) -> None:
         wanted = result.groups_bytes(job.schema)
         if wanted > max(MOST_GROUPS_BYTES, job.contents.groups_bytes(job.origin)):
             job.note_misfit(f"its groups, which would take {wanted >> 20} MiB: {TOO_MANY_GROUPS}")
-    if job.edit.is_stock:  # The compiler checks a file's own groups, of which equal ones count once.
+    if job.edit.is_stock:  # The compiler checks a file's own groups.
         groups = {space: job.base.get(space, {}) for space in job.schema.call_bytes}
         in_the_file = Contents(groups).members_by_table(job.schema)
         for name, members in result.members_by_table(job.schema).items():
