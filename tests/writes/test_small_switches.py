@@ -5,6 +5,7 @@ from typing import ClassVar
 import pytest
 
 from tasuki.forwarding.feeds import Fed, take_feed
+from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario
 from tests.simulator import writes
 from tests.simulator.writes import WritingWorld
@@ -108,3 +109,13 @@ def test_an_edit_of_entries_goes_live_although_the_old_version_has_taken_the_roo
     cluster.until(lambda: cluster.leader.writer.failing)
     cluster.until(lambda: not cluster.leader.asked and cluster.deployment("a").live_version == 2, within_s=25)
     cluster.expect_nothing_lost()
+
+
+def test_a_silent_rack_keeps_no_old_rows_on_the_switches(cluster):
+    rack = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports[-1].endpoint
+    cluster.wiring.long_silent.add(rack)
+    cluster.fail_node(rack, "pause", 1000)
+    cluster.until(lambda: rack in cluster.leader.state.current("a").invited, within_s=30)
+    write_a_backlog(cluster, "repeated")
+    cluster.until(lambda: not cluster.leader.asked, within_s=25)
+    assert not packet_counts(cluster.leader.state)["a"]["too_late"]

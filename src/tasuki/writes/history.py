@@ -5,7 +5,7 @@ been live for 30 s, and at the promised rate of writes that would be about a gig
 
 **A large history is forgotten as soon as no packet can need it.** The writer notes the live revision and the
 newest committed generation, and asks for new routes. A packet with an older revision is in that generation
-or an earlier one, or in a later one that resumes packets. Once all of those have closed, there is none.
+or an earlier one, or in a later one that resumes it. Once all of those have closed, there is none.
 A history of any size is forgotten in that way if a switch lacks room for a write, as a stock one soon does.
 
 **A tenant whose histories are full waits** before its next write. That bounds them also while routes cannot
@@ -13,10 +13,10 @@ close. Writes that only make a table larger are entries, and no history.
 """
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
 
-from tasuki.forwarding import Resume
+from tasuki.forwarding import Deliver, Resume, RouteEntry, Run
 from tasuki.rollout import Generation, Stage
 
 MOST_HISTORY_BYTES = 192 << 20
@@ -38,9 +38,12 @@ class _WriteHistory:
     last_generation: int | None = None
 
 
-def is_fenced_off(old: Generation) -> bool:
-    """Say whether a generation stays only for the counts of nodes that were given up, perhaps for ever."""
-    return old.stage is Stage.CLOSED and bool(old.fenced)
+def needs_no_history(old: Generation, racks: Set[str]) -> bool:
+    """Say whether a generation stays only for the counts of silent nodes, perhaps for ever.
+
+    Those are switches that were given up, or `racks`, which have no packet that is between two segments.
+    """
+    return old.stage is Stage.CLOSED and (bool(old.fenced) or old.unheard <= racks)
 
 
 class Histories:
@@ -81,7 +84,13 @@ class Histories:
         self._review(history.owner)
 
     def follow(
-        self, deployment: str, generations: Sequence[Generation], live: int, *, lacks_room: bool = False
+        self,
+        deployment: str,
+        generations: Sequence[Generation],
+        live: int,
+        racks: Set[str],
+        *,
+        lacks_room: bool = False,
     ) -> int:
         """Take in each state before any node hears of it. Return a revision that no packet is below."""
         committed = [each for each in generations if each.stage is not Stage.PENDING]
@@ -94,7 +103,7 @@ class Histories:
             history.floor, history.last_generation = live, committed[-1].number
         if (last := history.last_generation) is not None:
             last = max([last, *(each.number for each in committed if each.number > last and _resumes(each))])
-            is_open = any(each.number <= last and not is_fenced_off(each) for each in committed)
+            is_open = any(each.number <= last and not needs_no_history(each, racks) for each in committed)
             history.last_generation = last if is_open else None
         return history.floor if history.last_generation is None else 0
 
@@ -112,5 +121,14 @@ class Histories:
 
 
 def _resumes(generation: Generation) -> bool:
-    entries = generation.routing.entries.values()
-    return any(isinstance(entry.action, Resume) for of_node in entries for entry in of_node)
+    """Say whether it resumes packets that may have a segment still to run."""
+    entries = generation.routing.entries
+
+    def only_delivers(entry: RouteEntry) -> bool:
+        if isinstance(entry.action, Deliver | Run):
+            return isinstance(entry.action, Deliver)
+        hops = entry.groups.get(0, ())
+        return bool(hops) and all(only_delivers(entries[hop.node][hop.entry]) for hop in hops)
+
+    resuming = (each for of_node in entries.values() for each in of_node if isinstance(each.action, Resume))
+    return not all(map(only_delivers, resuming))

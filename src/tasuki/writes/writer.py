@@ -22,7 +22,7 @@ from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, StoreChanges
-from tasuki.writes.history import MOST_HISTORY_BYTES, Histories, is_fenced_off
+from tasuki.writes.history import MOST_HISTORY_BYTES, Histories, needs_no_history
 from tasuki.writes.log import WriteLog
 from tasuki.writes.requests import Repeatable, WriteOutcome
 from tasuki.writes.saved_logs import ledger_values
@@ -184,8 +184,22 @@ class Writer:
 
     @property
     def outlived(self) -> frozenset[int]:
-        """The generations to replace, so that switches can forget a large history. A failure goes first."""
-        return self._histories.to_replace().difference(self._situation.observed.troubled)
+        """The generations to replace, so that switches can forget a large history.
+
+        A failure goes first, unless it is only a silent rack, which may stay so for ever.
+        """
+        situation = self._situation
+
+        def must_wait(generation: Generation | None) -> bool:
+            if generation is None or not generation.invited:
+                return True
+            return buffers_begun_packets(situation, situation.state.generations_of(generation.deployment))
+
+        wanted = self._histories.to_replace()
+        troubled = wanted & situation.observed.troubled
+        return wanted.difference(
+            each for each in troubled if must_wait(situation.state.generations.get(each))
+        )
 
     def has_full_history(self, deployment: str) -> bool:
         """Say whether a deployment's next write must wait until its tenant's switches have forgotten rows."""
@@ -276,7 +290,8 @@ class Writer:
             elif writes.revision:
                 # Routes that lack room would wait for ever for the old rows that they keep from being freed.
                 is_waiting = writes.feeding.may_lack_room and state.pending(name) is not None
-                is_settled = all(map(is_fenced_off, generations[: -1 - is_waiting]))
+                racks = situation.fabric.endpoints.keys()
+                is_settled = all(needs_no_history(each, racks) for each in generations[: -1 - is_waiting])
                 self._consider_compacting(writes, unneeded, is_settled=is_settled)
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
@@ -450,7 +465,8 @@ class Writer:
         """Return a revision that no packet is below, or 0."""
         live = writes.feeding.live
         lacks_room = writes.feeding.may_lack_room and _due_for_compacting(writes, live) is not None
-        return self._histories.follow(writes.id, generations, live, lacks_room=lacks_room)
+        racks = self._situation.fabric.endpoints.keys()
+        return self._histories.follow(writes.id, generations, live, racks, lacks_room=lacks_room)
 
     def _consider_compacting(self, writes: DeploymentWrites, unneeded: int, *, is_settled: bool) -> None:
         """Compact what has been live for long, or is known to be `unneeded`, once every host is past it.
