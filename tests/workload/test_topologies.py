@@ -182,6 +182,7 @@ def test_topohub_gives_each_city_a_rack():
     [
         ("a.graphml", "<graphml><graph", "a.graphml is not GraphML"),
         ("a.graphml", "<graphml/>", "has 0 graphs"),
+        ("a.graphml", "", "a.graphml is not GraphML"),
         (
             "a.graphml",
             GRAPHML.replace("</graph>", '</graph><graph edgedefault="undirected"></graph>'),
