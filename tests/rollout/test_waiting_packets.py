@@ -305,6 +305,12 @@ def holding_packets(cluster: Scenario) -> set[str]:
     return {name for name, each in cluster.wiring.processes.items() if each.machine.waiting_packets()}
 
 
+def waiting_within_reach(cluster: Scenario, silent=the_receiver) -> int:
+    """Asks the nodes themselves, since the leader's counts may be some seconds behind."""
+    in_reach = cluster.wiring.processes.keys() - silent(cluster)
+    return sum(cluster.wiring.processes[name].machine.waiting_packets().get("a", 0) for name in in_reach)
+
+
 def the_receivers_switches(cluster: Scenario) -> set[str]:
     return the_receiver_and_its_switches(cluster) - the_receiver(cluster)
 
@@ -322,7 +328,7 @@ def deploy_another_on(cluster: Scenario, switches: set[str]) -> None:
 def test_packets_that_wait_for_a_silent_rack_hold_up_no_other_deployment(silent, needed):
     cluster, sent = with_packets_waiting(silent)
     assert holding_packets(cluster) & needed(cluster)
-    waiting = shown(cluster)["waiting"]
+    waiting = waiting_within_reach(cluster, silent)
     deploy_another_on(cluster, needed(cluster))
     idle(cluster, 6)
     assert cluster.deployment("b").live_version
@@ -359,7 +365,7 @@ def test_packets_that_a_drain_has_relocated_reach_their_rack_in_order_with_no_le
 @pytest.mark.parametrize("drains_from_s", [0, 11])
 def test_relocated_packets_keep_their_age(drains_from_s):
     cluster, sent = with_packets_waiting()
-    waiting = shown(cluster)["waiting"]
+    waiting = waiting_within_reach(cluster)
     idle(cluster, drains_from_s)
     leaves = cycle(sorted(the_receivers_switches(cluster)))
     for leaf in islice(leaves, 1 if drains_from_s else 20):
