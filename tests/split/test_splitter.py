@@ -185,9 +185,11 @@ def test_a_line_more_in_the_source_changes_no_segment(solver):
     assert [segment.program for segment in after.segments] == [segment.program for segment in before.segments]
 
 
-def test_a_table_too_large_for_all_switches_of_a_route_is_refused_with_proof():
-    (reason,) = split_of(chain(t5=replace(link(5), max_size=1 << 24)), max_segments=8).reasons
-    assert (reason.code, reason.proven, reason.subjects[0]) == ("sram", True, "t5")
+@pytest.mark.parametrize(("kind", "is_proven"), [("ternary", True), ("exact", False)])
+def test_a_table_too_large_for_a_route_is_refused_with_proof_unless_it_could_be_steered(kind, is_proven):
+    table = replace(link(5), keys=(p4.Key("key", value(5), kind),), max_size=1 << 24)
+    reason, *_ = split_of(chain(t5=table), max_segments=8).reasons
+    assert (reason.code, reason.proven, reason.subjects[0]) == ("sram", is_proven, "t5")
 
 
 def test_a_tenant_cannot_name_a_header_so_that_it_passes_for_carried_values():
