@@ -320,6 +320,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [Real programs on 0.7.0](runs/real-programs-on-0.7.0.md)
 - [The promise check on 0.7.0](runs/the-promise-check-on-0.7.0.md)
 - [Outside checks of 0.7.0](runs/outside-checks-of-0.7.0.md)
+- [What the fixes after 0.7.0 cost at 3 million packets a second](runs/what-the-fixes-after-0.7.0-cost.md)
 
 ## Bugs
 
@@ -362,6 +363,7 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 - [A cut in one direction loses packets that are sent long after it](bugs/buffering/a-one-way-cut-loses-later-packets.md)
 - [A blocked drain makes a restart drop what it would have buffered](bugs/buffering/a-blocked-drain-ends-buffering.md)
 - [Planned work can still leave a deployment without a backup](decisions/one-set-of-rules-for-backups.md)
+- [A silent rack of a wide deployment holds the leader for seconds](bugs/overload/a-wide-deployments-failure-stalled-the-leader.md)
 - [Reading the status slows a leader that is behind](bugs/leader-stalls/status-reads-slow-a-leader-that-is-behind.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
