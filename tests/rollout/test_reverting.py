@@ -6,12 +6,14 @@ from random import Random
 import pytest
 
 from tasuki.control.views.timeline import EventFilter, events
+from tasuki.errors import ConflictError
 from tasuki.rollout import State, Tenant
 from tasuki.rollout.intent import tenancy, tokens
 from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.operations.restoring import restored
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_stops import restore
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def give_token(world: Scenario, token: str) -> None:
@@ -99,6 +101,26 @@ def test_a_leader_whose_clock_is_behind_gives_a_token_no_more_than_its_lifetime(
     world.change(tokens.expire)
     assert tokens.good(world.leader.state, "operator/ci", ["b"], world.now_s)
     assert not tokens.good(world.leader.state, "operator/ci", ["b"], world.now_s + 6)
+
+
+@known_issue("A lifetime is dated anew under a clock that is behind, and then seems to be over.")
+def test_a_clock_that_was_behind_for_a_moment_ends_no_token():
+    world = Scenario(small_clos())
+    true_s = world.now_s + 86_400
+    token = NamedToken("a", "b", "read", "operator", true_s, true_s + 3600)
+    world.change(tokens.add, "operator/ci", token, ["b"])
+    world.change(tokens.expire)
+    expect_once_mended(tokens.good(world.leader.state, "operator/ci", ["b"], true_s + 5) is not None)
+
+
+def test_a_tenant_with_no_token_has_no_named_token():
+    world, token = Scenario(small_clos()), NamedToken("a", "", "read", "operator", 0.0)
+    give_token(world, "")
+    with pytest.raises(ConflictError, match="tasuki tenant rotate acme"):
+        tokens.add(world.leader.situation(world.now_s), "acme/ci", token, [])
+    stored_earlier = world.leader.state.draft()
+    stored_earlier.named_tokens["acme/ci"] = token
+    assert tokens.good(stored_earlier, "acme/ci", [], world.now_s) is None
 
 
 def test_a_restored_tenant_sees_its_own_events_and_none_of_a_later_namesakes():

@@ -2,7 +2,7 @@
 
 The invariant: **a named token is good only while the token that its owner had when it was made is good.** So
 replacing a token that has leaked also ends every token that the thief may have made with it, and a tenant's
-tokens never pass to a later tenant of that name.
+tokens never pass to a later tenant of that name. A tenant that a restore has left with no token has none.
 
 Expiry is judged by the leader's clock, and then stored, since the next leader's clock may be behind.
 """
@@ -29,7 +29,7 @@ def good(state: State, name: str, operators_digests: Collection[str], now_s: flo
     if owner == OPERATOR:
         return token if token.owners_sha256 in operators_digests else None
     tenant = state.tenants.get(owner)
-    return token if tenant and tenant.token_sha256 == token.owners_sha256 else None
+    return token if tenant and tenant.token_sha256 and tenant.token_sha256 == token.owners_sha256 else None
 
 
 def outdated(state: State, now_s: float) -> list[str]:
@@ -56,6 +56,10 @@ def expire(given: Situation) -> State:
 
 def add(given: Situation, name: str, token: NamedToken, operators_digests: Collection[str]) -> State:
     situation, owner = given.draft(), owner_of_author(name)
+    if not token.owners_sha256:
+        raise ConflictError(
+            f"{owner} has no token since a restore. First run `tasuki tenant rotate {owner}`."
+        )
     tokens = situation.state.named_tokens
     for ended in [each for each in tokens if not good(given.state, each, operators_digests, given.now_s)]:
         del tokens[ended]
