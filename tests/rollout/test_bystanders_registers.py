@@ -27,6 +27,12 @@ def member(cluster: Scenario, role: str) -> str:
     return {"owner": owner, "standby": standby, "arbiter": routing.arbiters["a:r0"]}[role]
 
 
+def relays(cluster: Scenario, stream: str) -> list[str]:
+    sides = routes(cluster).routing.side_paths
+    path = sides.writes[0] if stream == "writes" else sides.witnesses[0].path
+    return [switch for switch in path if switch not in routes(cluster).members]
+
+
 def is_out(cluster: Scenario, switch: str) -> bool:
     return cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING
 
@@ -85,27 +91,26 @@ def test_a_member_is_replaced_before_it_is_drained(role):
 
 
 @pytest.mark.parametrize("out", ["owner", "standby", "arbiter"])
-@pytest.mark.parametrize("lost", ["owner", "standby", "arbiter"])
+@pytest.mark.parametrize("lost", ["owner", "standby", "arbiter", "the one that is out"])
 def test_no_shown_write_is_lost_with_any_member_during_an_outage(out, lost):
     cluster = with_a_register()
-    switch, victim = member(cluster, out), member(cluster, lost)
-    load(cluster, switch)
+    load(cluster, switch := member(cluster, out))
     cluster.until(lambda: is_out(cluster, switch))
     cluster.wait(0.6)
-    cluster.fail_node(victim, "kill", 12)
+    cluster.fail_node(switch if lost == "the one that is out" else member(cluster, lost), "kill", 12)
     expect_one_history(cluster, nodes_failed=True)
 
 
 @pytest.mark.parametrize("out", ["owner", "standby", "arbiter"])
-@pytest.mark.parametrize("relay", [1, 2, 3])
+@pytest.mark.parametrize("relay", [0, 1, 2])
 def test_flows_go_on_after_the_loss_of_a_streams_relay_during_an_outage(out, relay):
+    """The detour has other streams. Where that of the writes has one relay, the witness's come next."""
     cluster = with_a_register()
-    switch, writes = member(cluster, out), routes(cluster).routing.side_paths.writes[0]
-    load(cluster, switch)
+    load(cluster, switch := member(cluster, out))
     cluster.until(lambda: is_out(cluster, switch))
     cluster.wait(0.3)
     failed_s = cluster.now_s
-    cluster.fail_node(writes[relay], "kill", 5)
+    cluster.fail_node([*relays(cluster, "writes"), *relays(cluster, "witness")][relay], "kill", 5)
     cluster.wait(12)
     assert all(each.delivered for each in cluster.promises.packets if 1 < each.sent_s - failed_s < 8)
     expect_one_history(cluster, nodes_failed=True)
@@ -130,13 +135,10 @@ def test_a_pause_of_the_holder_that_is_left_costs_time_and_only_the_packets_of_i
 @pytest.mark.parametrize("stream", ["writes", "witness"])
 def test_flows_go_on_after_the_loss_of_a_relay_during_a_members_outage(out, stream):
     cluster = with_a_register()
-    switch, sides = member(cluster, out), routes(cluster).routing.side_paths
-    path = sides.writes[0] if stream == "writes" else sides.witnesses[0].path
-    victim = min(set(path) - routes(cluster).members)
-    load(cluster, switch)
+    load(cluster, switch := member(cluster, out))
     cluster.until(lambda: is_out(cluster, switch))
     cluster.wait(0.3)
-    cluster.fail_node(victim, "kill", 5)
+    cluster.fail_node(min(relays(cluster, stream)), "kill", 5)
     failed_s = cluster.now_s
     expect_one_history(cluster, nodes_failed=True)
     later = [each for each in cluster.promises.packets if each.sent_s > failed_s + 1]

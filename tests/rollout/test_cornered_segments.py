@@ -2,6 +2,8 @@
 
 import string
 
+import pytest
+
 from tasuki.rollout import RoomJob, intent, lost_copies, reconciler
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import progress
@@ -62,17 +64,21 @@ def test_a_deployment_that_lacks_a_spare_can_still_change_its_entries():
     world.expect_nothing_lost()
 
 
-def test_no_registers_standby_is_displaced():
+@pytest.mark.parametrize(("allow_drops", "outcome"), [(False, "blocked"), (True, "ready")])
+def test_no_registers_standby_is_displaced(allow_drops, outcome):
     world = without_room(stateful=string.ascii_lowercase[1:])
-    corner_a(world)
-    world.until(lambda: progress(world).state == "ready", within_s=60)
+    corner_a(world, allow_drops=allow_drops)
+    world.until(lambda: progress(world).state == outcome, within_s=60)
     assert not lacking_a_spare(world)
+    if not allow_drops:
+        world.expect_nothing_lost()
 
 
-def test_no_copy_within_min_copies_is_displaced():
+@pytest.mark.parametrize(("allow_drops", "outcome"), [(False, "blocked"), (True, "ready")])
+def test_no_copy_within_min_copies_is_displaced(allow_drops, outcome):
     world = without_room(min_copies=2)
-    corner_a(world)
-    world.until(lambda: progress(world).state == "ready", within_s=60)
+    corner_a(world, allow_drops=allow_drops)
+    world.until(lambda: progress(world).state == outcome, within_s=60)
     assert not lacking_a_spare(world)
 
 

@@ -124,7 +124,7 @@ def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_
     world = packed_in_pairs([9, 3, 6, 6, *[9] * 13])
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
     before = world.deployment("a").serving
-    drain_a_host_of(world, "a", within_s=2)
+    drain_a_host_of(world, "a", within_s=1.1)  # The others' detours come first.
     world.until(
         lambda: (
             len(world.leader.state.current("a").hosts[0]) == 2

@@ -139,3 +139,31 @@ def test_a_deployment_that_a_drain_has_left_one_copy_stays_degraded_during_anoth
     assert cluster.submit("b", "x", blocks=1, copies=1, pps=1) is None
     cluster.until(lambda: cluster.situation.admin_state("z") is AdminState.REPROGRAMMING)
     assert health_of(cluster.situation, cluster.deployment("a")).grade == "degraded"
+
+
+@pytest.mark.parametrize(
+    ("more_links", "drained", "degraded"),
+    [("", ("px", "py"), ("a",)), ("", ("px",), ()), (" xr99 yr99", ("px", "py"), ())],
+    ids=["a copy is cut off", "it keeps a link", "it can move"],
+)
+def test_the_dry_run_of_a_drain_of_links_names_who_would_lack_a_spare(more_links, drained, degraded):
+    cluster = Scenario(tiny(TWO_WAYS + more_links, "pqr"))
+    put(cluster, "a", "pq")
+    request = reconciler.DryRunDrain("m", (), allow_drops=False, links=tuple(map(tuple, drained)))
+    foreseen = cluster.answer(cluster.leader.ask(request))
+    assert foreseen.degraded == degraded
+    assert {frozenset(each.ends) for each in foreseen.fullest_links}.isdisjoint(map(frozenset, drained))
+
+
+def with_one_switch_for_an_arbiter() -> Scenario:
+    cluster = Scenario(tiny("wp9 pe9 wq9 qe9 wr9 re9 px9 qx9 rx9 py9 qy9 ry9", "pqr"))
+    cluster.deploy("a", "X", pps=1, min_copies=2)
+    assert health_of(cluster.situation, cluster.deployment("a")).grade == "healthy"
+    return cluster
+
+
+@known_issue("The rules for `min_copies` know of copies and links, and not of arbiters.")
+def test_a_drain_takes_no_last_arbiter_from_a_deployment_with_min_copies():
+    cluster = with_one_switch_for_an_arbiter()
+    drain(cluster, [cluster.leader.state.current("a").routing.arbiters["a:r0"]])
+    expect_once_mended(health_of(cluster.situation, cluster.deployment("a")).grade == "healthy")

@@ -21,7 +21,7 @@ BETWEEN_STRIKES_S = 1.5
 
 
 class DetouringWorld(WritingWorld):
-    """`struck` counts the strikes by the step that they were aimed at."""
+    """`struck` counts the strikes that met a detour, by the step that they were aimed at."""
 
     sizes = (12, 16)
 
@@ -105,7 +105,8 @@ class DetouringWorld(WritingWorld):
         self._aim = (step, None, turns - 1) if turns else None
         if not turns and (struck := self._detouring() or list(self.stored.generations.values())):
             self.note(f"? a strike at {step}")
-            self.struck[step] += 1
+            if self._detouring():
+                self.struck[step] += 1
             self._strike(self.rng.choice(struck))
 
     def _strike(self, generation: Generation) -> None:

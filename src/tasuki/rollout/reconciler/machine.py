@@ -211,7 +211,7 @@ class Reconciler:
                 foretell = partial(
                     forecast.forecast_drain, name=name, names=switches, allow_drops=allow_drops
                 )
-                if links and switches:
+                if links:
                     return rehearsed_changes.without_links(
                         self.situation(), self._admission, name, links, foretell
                     )
