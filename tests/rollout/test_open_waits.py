@@ -189,3 +189,19 @@ def test_a_write_is_answered_while_only_the_control_plane_has_lost_a_machine_wit
     cluster.out_of_reach.clear()
     cluster.until(lambda: not cluster.leader.asked, within_s=5)
     expect_once_mended(was_in_time)
+
+
+@known_issue("Each neighbour of a silent switch waits for it afresh.")
+def test_a_paused_relay_delays_a_flow_only_once_however_often_that_crosses_it():
+    links = " ".join(f"{end}{relay}99" for end in "wepqrstu" for relay in "xy")
+    cluster = Scenario(fabric(links, "pqrstu", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "xyz", blocks=9, pps=1)
+    cluster.wait(1)
+    relay = min(cluster.leader.state.current("a").routing.carrying & {"x", "y"})
+    cluster.leader, cluster.has_election = None, False
+    cluster.fail_node(relay, "pause", 20)
+    failed_s = cluster.now_s
+    cluster.wait(8)
+    later = [each for each in cluster.promises.packets if 1 < each.sent_s - failed_s < 2]
+    assert later and all(each.delivered for each in later)
+    expect_once_mended(all(each.delivered_s < each.sent_s + 1 for each in later))
