@@ -2,16 +2,18 @@
 
 import json
 import re
+from contextlib import ExitStack
 
 import pytest
 
 from tasuki import api
 from tasuki.client import Client
+from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.control.tenants.auditing import MOST_LISTED_DOCUMENTS
 from tasuki.errors import ForbiddenError, QuotaError
 from tasuki.rollout import State
 from tasuki.rollout.model.records import NamedToken
-from tasuki.rollout.operations.reverting import keep_history
+from tasuki.rollout.operations.reverting import keep_tokens_ended
 from tests.api.test_entries import row
 from tests.support.cluster import body
 from tests.support.waiting import eventually
@@ -140,10 +142,31 @@ def test_bad_input_makes_no_token(rig, acme, path, wanted, status):
     assert rig.client.tokens() == []
 
 
-def test_a_restore_brings_no_removed_token_back():
+@pytest.mark.parametrize(("role", "status_of_a_change"), [("read", 404), ("write", 429)])
+def test_no_reader_holds_up_a_change_and_no_token_its_own_removal(rig, acme, role, status_of_a_change):
+    token, owner = made(acme, "busy", role=role), rig.http(acme.token)
+    stalled = f"POST /v1/deployments/x/plan HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
+    with ExitStack() as held, rig.http(token) as busy:
+        for _ in range(MOST_UNDER_WAY + 2):
+            held.enter_context(rig.connect()).sendall(f"{stalled}Content-Length: 9\r\n\r\n".encode())
+        eventually(lambda: busy.get("/v1/caller").status_code == 429)
+        assert owner.delete("/v1/deployments/none").status_code == status_of_a_change
+        assert owner.delete("/v1/tokens/busy").status_code == 204
+
+
+def test_a_key_that_removed_one_token_is_not_taken_for_anothers_removal(rig, acme):
+    made(acme, "ci")
+    token, headers = made(rig.client, "ci"), {"Idempotency-Key": "removal"}
+    assert rig.http().delete("/v1/tokens/ci?tenant=acme", headers=headers).status_code == 204
+    assert rig.http().delete("/v1/tokens/ci?tenant=operator", headers=headers).status_code == 422
+    assert status_for(rig, token) == 200
+
+
+@pytest.mark.parametrize("knows", [True, False])
+def test_a_restore_brings_no_removed_token_back(knows):
     backup = State()
     backup.named_tokens["operator/ci"] = NamedToken("a", "b", "write", "operator", 0.0)
-    keep_history(backup, State(), is_later=True, now_s=1.0)
+    keep_tokens_ended(backup, State(), knows_what_followed=knows, are_vouched_for=False, now_s=1.0)
     assert not backup.named_tokens
 
 
