@@ -13,6 +13,7 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_cornered_segments import hosts
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
+from tests.rollout.test_partitions import progress
 from tests.support.known_issues import expect_once_mended, known_issue
 
 TWO_WAYS = "wx99 wy99 xp99 yp99 xq99 yq99 xe99 ye99"
@@ -155,15 +156,52 @@ def test_the_dry_run_of_a_drain_of_links_names_who_would_lack_a_spare(more_links
     assert {frozenset(each.ends) for each in foreseen.fullest_links}.isdisjoint(map(frozenset, drained))
 
 
-def with_one_switch_for_an_arbiter() -> Scenario:
-    cluster = Scenario(tiny("wp9 pe9 wq9 qe9 wr9 re9 px9 qx9 rx9 py9 qy9 ry9", "pqr"))
-    cluster.deploy("a", "X", pps=1, min_copies=2)
-    assert health_of(cluster.situation, cluster.deployment("a")).grade == "healthy"
+def with_a_register(with_stages: str = "pqr", min_copies: int = 2) -> Scenario:
+    links = " ".join(f"{end}{relay}99" for end in "wepqrs" for relay in "xyz")
+    cluster = Scenario(tiny(links, with_stages))
+    cluster.deploy("a", "X", pps=1, min_copies=min_copies)
+    assert has_an_arbiter(cluster)
     return cluster
 
 
+def has_an_arbiter(cluster: Scenario) -> bool:
+    return bool(cluster.leader.state.current("a").routing.arbiters)
+
+
+@pytest.mark.parametrize(
+    ("with_stages", "min_copies", "allow_drops", "outcome"),
+    [
+        ("pqr", 2, False, "blocked"),
+        ("pqr", 2, True, "ready"),
+        ("pqr", 1, False, "ready"),
+        ("pqrs", 2, False, "ready"),
+    ],
+)
+def test_a_drain_takes_no_last_arbiter_within_min_copies(with_stages, min_copies, allow_drops, outcome):
+    cluster = with_a_register(with_stages, min_copies)
+    arbiter = cluster.leader.state.current("a").routing.arbiters["a:r0"]
+    asked = (arbiter,)
+    foreseen = cluster.answer(cluster.leader.ask(reconciler.DryRunDrain("m", asked, allow_drops)))
+    assert bool(foreseen.blocked) == (outcome == "blocked")
+    cluster.change(intent.request_maintenance, "m", asked, "operator", allow_drops=allow_drops)
+    cluster.until(lambda: progress(cluster).state == outcome, within_s=60)
+    cluster.wait(2)
+    assert has_an_arbiter(cluster) or outcome == "ready"
+    cluster.expect_nothing_lost()
+
+
 @known_issue("The rules for `min_copies` know of copies and links, and not of arbiters.")
-def test_a_drain_takes_no_last_arbiter_from_a_deployment_with_min_copies():
-    cluster = with_one_switch_for_an_arbiter()
-    drain(cluster, [cluster.leader.state.current("a").routing.arbiters["a:r0"]])
-    expect_once_mended(health_of(cluster.situation, cluster.deployment("a")).grade == "healthy")
+def test_an_edit_reprograms_no_last_arbiter_within_min_copies():
+    cluster = with_a_register()
+    cluster.submit("b", "x", blocks=1, pps=1)
+    for _ in range(50):
+        cluster.tick(cluster.send_packets)
+        expect_once_mended(has_an_arbiter(cluster))
+
+
+@known_issue("The holder's successor is the arbiter, which is reprogrammed before the drain claims anything.")
+def test_a_drain_of_a_holder_uses_up_no_last_arbiter_within_min_copies():
+    cluster = with_a_register()
+    drain(cluster, hosts(cluster, "a")[1:])
+    cluster.wait(2)
+    expect_once_mended(has_an_arbiter(cluster))

@@ -5,8 +5,12 @@ Another tenant's version that reprograms the third switch does the same for one 
 
 **Cause.** 0.7.0 compared the warnings of the routes before and after a detour, and those know of arbiters. [The rules that replaced this](../../decisions/one-set-of-rules-for-backups.md) see only copies and the graph.
 
-**Fix.** None yet. The old check depends on a search for routes, so it would again let rehearsals and the planner disagree. The rules need a switch in reach with room for the cells.
+**Fix.** An operator's drain is again blocked if its detour loses an arbiter (`draining/arbiters.py`). No rehearsal foresees that, so edits and changes of the fabric are not checked: they would be accepted and wait for good.
 
-**Test.** `tests/rollout/test_redundancy.py`, expected to fail.
+**Still open.** Those two, and the drain of a holder whose successor is the only arbiter, which 0.7.0 blocked. A count of the switches with room did block that drain, but only after the move, and the routes still had no arbiter. It was left out. The placer and the rehearsals must learn of arbiters.
+
+**Test.** `tests/rollout/test_redundancy.py`. The edit and the holder's drain are expected to fail.
+
+**Cost.** Such a drain needs room, or `allow_drops`, as in 0.7.0.
 
 **Found by.** A model that wrote none of the code, on real clusters.

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
+from tasuki.rollout.draining import arbiters
 from tasuki.rollout.draining.switches import cannot_empty
 from tasuki.rollout.model.deployment_records import Deployment, Release, Step
 from tasuki.rollout.model.generation_records import Generation
@@ -132,6 +133,12 @@ def _detour(
     if reasons := standbys.lost_standbys(draft, before.routing, after.routing, switches):
         return reasons
     release = state.release(after.release)
+    if (
+        release
+        and not allow_drops
+        and (reasons := arbiters.lost_by_a_detour(state, release, before.routing, after.routing, switches))
+    ):
+        return reasons
     is_to_last = not switches.isdisjoint(state.under_maintenance())
     if release and is_to_last and (reasons := _takes_more_entries(draft, deployment, release, before, after)):
         return reasons
