@@ -13,6 +13,7 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_cornered_segments import hosts
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
+from tests.rollout.test_partitions import progress
 from tests.support.known_issues import expect_once_mended, known_issue
 
 TWO_WAYS = "wx99 wy99 xp99 yp99 xq99 yq99 xe99 ye99"
@@ -139,3 +140,68 @@ def test_a_deployment_that_a_drain_has_left_one_copy_stays_degraded_during_anoth
     assert cluster.submit("b", "x", blocks=1, copies=1, pps=1) is None
     cluster.until(lambda: cluster.situation.admin_state("z") is AdminState.REPROGRAMMING)
     assert health_of(cluster.situation, cluster.deployment("a")).grade == "degraded"
+
+
+@pytest.mark.parametrize(
+    ("more_links", "drained", "degraded"),
+    [("", ("px", "py"), ("a",)), ("", ("px",), ()), (" xr99 yr99", ("px", "py"), ())],
+    ids=["a copy is cut off", "it keeps a link", "it can move"],
+)
+def test_the_dry_run_of_a_drain_of_links_names_who_would_lack_a_spare(more_links, drained, degraded):
+    cluster = Scenario(tiny(TWO_WAYS + more_links, "pqr"))
+    put(cluster, "a", "pq")
+    request = reconciler.DryRunDrain("m", (), allow_drops=False, links=tuple(map(tuple, drained)))
+    foreseen = cluster.answer(cluster.leader.ask(request))
+    assert foreseen.degraded == degraded
+    assert {frozenset(each.ends) for each in foreseen.fullest_links}.isdisjoint(map(frozenset, drained))
+
+
+def with_a_register(with_stages: str = "pqr", min_copies: int = 2) -> Scenario:
+    links = " ".join(f"{end}{relay}99" for end in "wepqrs" for relay in "xyz")
+    cluster = Scenario(tiny(links, with_stages))
+    cluster.deploy("a", "X", pps=1, min_copies=min_copies)
+    assert has_an_arbiter(cluster)
+    return cluster
+
+
+def has_an_arbiter(cluster: Scenario) -> bool:
+    return bool(cluster.leader.state.current("a").routing.arbiters)
+
+
+@pytest.mark.parametrize(
+    ("with_stages", "min_copies", "allow_drops", "outcome"),
+    [
+        ("pqr", 2, False, "blocked"),
+        ("pqr", 2, True, "ready"),
+        ("pqr", 1, False, "ready"),
+        ("pqrs", 2, False, "ready"),
+    ],
+)
+def test_a_drain_takes_no_last_arbiter_within_min_copies(with_stages, min_copies, allow_drops, outcome):
+    cluster = with_a_register(with_stages, min_copies)
+    arbiter = cluster.leader.state.current("a").routing.arbiters["a:r0"]
+    asked = (arbiter,)
+    foreseen = cluster.answer(cluster.leader.ask(reconciler.DryRunDrain("m", asked, allow_drops)))
+    assert bool(foreseen.blocked) == (outcome == "blocked")
+    cluster.change(intent.request_maintenance, "m", asked, "operator", allow_drops=allow_drops)
+    cluster.until(lambda: progress(cluster).state == outcome, within_s=60)
+    cluster.wait(2)
+    assert has_an_arbiter(cluster) or outcome == "ready"
+    cluster.expect_nothing_lost()
+
+
+@known_issue("The rules for `min_copies` know of copies and links, and not of arbiters.")
+def test_an_edit_reprograms_no_last_arbiter_within_min_copies():
+    cluster = with_a_register()
+    cluster.submit("b", "x", blocks=1, pps=1)
+    for _ in range(50):
+        cluster.tick(cluster.send_packets)
+        expect_once_mended(has_an_arbiter(cluster))
+
+
+@known_issue("The holder's successor is the arbiter, which is reprogrammed before the drain claims anything.")
+def test_a_drain_of_a_holder_uses_up_no_last_arbiter_within_min_copies():
+    cluster = with_a_register()
+    drain(cluster, hosts(cluster, "a")[1:])
+    cluster.wait(2)
+    expect_once_mended(has_an_arbiter(cluster))
