@@ -5,9 +5,10 @@ from dataclasses import replace
 
 from tasuki.rollout.routing import buffering
 from tests.rollout.scenario import Scenario, small_clos
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
-def steps_to_find_the_pickups(ports: int) -> int:
+def with_a_rack_down(ports: int) -> Scenario:
     cluster = Scenario(small_clos())
     build = cluster.build("a", "x")
     given = build.chain.service.ports
@@ -18,6 +19,11 @@ def steps_to_find_the_pickups(ports: int) -> int:
     cluster.wait(1)
     cluster.fail_node(given[1].endpoint, "kill", 100)
     cluster.until(lambda: given[1].endpoint in cluster.situation.observed.down)
+    return cluster
+
+
+def steps_to_find_the_pickups(ports: int) -> int:
+    cluster = with_a_rack_down(ports)
     situation, steps = cluster.situation, 0
 
     def count(*_):
@@ -36,3 +42,10 @@ def steps_to_find_the_pickups(ports: int) -> int:
 
 def test_four_times_the_ports_take_four_times_the_steps_to_find_where_packets_wait():
     assert steps_to_find_the_pickups(32) < 5 * steps_to_find_the_pickups(8)
+
+
+@known_issue("The leader lists each stranded pair of ports on its event loop.")
+def test_the_reasons_for_a_rack_that_is_down_are_no_more_than_the_ports():
+    cluster = with_a_rack_down(8)
+    cluster.until(lambda: cluster.leader.state.current("a").routing.stranded)
+    expect_once_mended(len(cluster.leader.state.current("a").routing.stranded) <= 8)
