@@ -60,6 +60,7 @@ _NEEDS_NO_REPORTS = re.compile(r"GET /v1/caller|PUT /v1/deployments/[^/]+")
 _LONGEST_AGE_DIGITS = 9
 _TAKES_NO_KEY = re.compile(r"/(plans?|explanation|trace|captures|drop-samples|packets|machines/\{name\})$")
 """The routes that have a body, and are answered afresh each time: dry runs, probes and machines' reports."""
+_WATCHES_PACKETS = re.compile(r"/(captures|drop-samples)$")
 
 Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
@@ -92,7 +93,9 @@ class RequestContext:
         """Serve the request for as long as its token is good, and no longer (see `callers`)."""
         calls = self.server.open_calls
         try:
-            async with calls.lasting(self.token, self.has_valid_token, lambda: self.leader.state):
+            async with calls.lasting(
+                self.token, self.has_valid_token, lambda: self.leader.state, may_only_read=self.may_only_read
+            ):
                 yield
         finally:
             self.snapshot.situation = None
@@ -103,12 +106,13 @@ class RequestContext:
         return self.snapshot.situation or self.leader.situation()
 
     def has_valid_token(self, state: State) -> bool:
+        keyring, now_s = self.directory.keyring, self.leader.now_s
         if page_sessions.is_session(self.token):
-            return page_sessions.caller_with(self.token, state, self.directory.keyring) is not None
+            return page_sessions.caller_with(self.token, state, keyring, now_s) is not None
         if named_tokens.is_named(self.token):
-            return named_tokens.caller_with(self.token, state, self.directory.keyring.keys) is not None
+            return named_tokens.caller_with(self.token, state, keyring.keys, now_s) is not None
         if self.caller.rights is None:
-            return operator_tokens.is_good(self.token, state, self.directory.keyring.keys)
+            return operator_tokens.is_good(self.token, state, keyring.keys)
         tenant = state.tenants.get(self.caller.name)
         return tenant is not None and tenant.token_sha256 == self.caller.rights.token_sha256
 
@@ -123,6 +127,21 @@ class RequestContext:
     @property
     def tenant(self) -> str | None:
         return self.caller.tenant
+
+    @property
+    def may_only_read(self) -> bool:
+        return self.caller.role != "write" or page_sessions.is_session(self.token)
+
+    def queue(self, path: str = "") -> str | None:
+        """Name the queue in which a request waits for its turn. The operator's requests have none.
+
+        No write waits behind a reader or a capture, and no token can hold up its own removal.
+        """
+        if self.tenant and (self.may_only_read or _WATCHES_PACKETS.search(path)):
+            return f"readers of {self.tenant}"
+        if self.caller.name == self.tenant and path.startswith("/v1/tokens"):
+            return f"tokens of {self.tenant}"
+        return self.tenant
 
     async def with_fresh_counts(
         self, *, allow_stale: bool = False, deployment: str | None = None
@@ -203,14 +222,17 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     await operator_tokens.store_ends(leader, keyring.keys)
     situation = leader.situation()
     if not is_session:
-        caller = caller_with(server, situation.state, token)
+        caller = caller_with(server, situation, token)
     elif page_sessions.may_ask(request.method, request.scope["path"]):
-        caller = page_sessions.caller_with(token, situation.state, keyring)
+        caller = page_sessions.caller_with(token, situation.state, keyring, situation.now_s)
     else:
         raise ForbiddenError("The web page's session may only read.")
     if caller is None:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
+        await leader.store_expiries()
+        if token in server.refused_by_leader:
+            server.refused_by_leader[token] = True
         if is_operator(request):
             raise _unknown_token(
                 "A rotation has ended that token. Give this machine the latest cluster file."
@@ -228,7 +250,10 @@ def is_operator(request: Request) -> bool:
 
 
 async def is_operator_to_a_follower(request: Request) -> bool:
-    """Authenticate a request that must be answered even with no leader. The leader's last verdict holds."""
+    """Authenticate a request that must be answered even with no leader. The leader's last verdict holds.
+
+    With no verdict yet, this machine's files may have missed a rotation, unless every leader uses them.
+    """
     server: ServerContext = request.app.state.server
     token, is_in_own_files = bearer_token(request.headers.get("Authorization", "")), is_operator(request)
     if not (is_in_own_files or token.startswith(named_tokens.OPERATORS_PREFIX)):
@@ -237,7 +262,8 @@ async def is_operator_to_a_follower(request: Request) -> bool:
     verdicts = server.refused_by_leader
     if is_refused is not None and (is_in_own_files or token in verdicts or not is_refused):
         verdicts[token] = is_refused
-    return not verdicts.get(token, not is_in_own_files)
+    has_all_leaders = len({each.host for each in server.settings.directory.orchestrators.values()}) == 1
+    return not verdicts.get(token, not (is_in_own_files and has_all_leaders))
 
 
 def bearer_token(authorization: str) -> str:
@@ -251,11 +277,12 @@ def may_be_known(server: ServerContext, token: str) -> bool:
     return len(token) in lengths or token.startswith(_TENANT_TOKEN_PREFIX) or named_tokens.is_named(token)
 
 
-def caller_with(server: ServerContext, state: State, token: str) -> Requester | None:
+def caller_with(server: ServerContext, situation: Situation, token: str) -> Requester | None:
     """Return the operator or tenant that has this token, or None."""
+    state, keys = situation.state, server.settings.directory.keyring.keys
     if named_tokens.is_named(token):
-        return named_tokens.caller_with(token, state, server.settings.directory.keyring.keys)
-    if operator_tokens.is_good(token, state, server.settings.directory.keyring.keys):
+        return named_tokens.caller_with(token, state, keys, situation.now_s)
+    if operator_tokens.is_good(token, state, keys):
         return Requester(tenancy.OPERATOR)
     hashed = digest(token.encode())
     for name, tenant in state.tenants.items():
@@ -326,7 +353,7 @@ class GuardedRoute(APIRoute):
                 held.enter_context(keeping_receipt(request, context))
                 # Writes that wait for a resume may hold all of the writes' turns.
                 queues_with_reads = is_read or self.path.endswith("/resume")
-                turn = context.server.queues.turn(context.tenant, is_read=queues_with_reads)
+                turn = context.server.queues.turn(context.queue(self.path), is_read=queues_with_reads)
                 request.scope["turn"] = await held.enter_async_context(turn)
                 if not is_read:  # Nothing may change before the whole request has come.
                     body = as_utf8(await self._read_body(request, held))
@@ -375,10 +402,12 @@ async def identify(
         return None
     sent = await asyncio.to_thread(digest_of_file, body) if isinstance(body, Path) else digest(body)
     path = request.scope["path"]
-    asked = f"{request.method} {path} {sent}"
-    if by_path:
-        key, asked = f"{key}\n{path}", f"{asked} {sorted(request.query_params.multi_items())}"
-    return context.keyed_by(key, digest(asked.encode()), age_s=age_of(request))
+    asked, query = f"{request.method} {path} {sent}", sorted(request.query_params.multi_items())
+    if by_path or query:  # Stored digests of other requests with no query must still match.
+        asked += f" {query}"
+    return context.keyed_by(
+        f"{key}\n{path}" if by_path else key, digest(asked.encode()), age_s=age_of(request)
+    )
 
 
 def age_of(request: Request) -> int:
