@@ -242,6 +242,10 @@ def test_edits_that_overtake_an_undelete_keep_its_cells(switch):
     client.stop_cluster()
     client.undelete(switch.name)
     assert ("data_loss", "ingress.added") in losses(switch, **PLAIN.keys(keep_entries=False))
+    presets = {"register_entries": [{"register": "ingress.added", "value": 3}]}
+    for keys in (PLAIN.keys(keep_entries=False) | {"accept_loss": True}, {"entries": presets}):
+        with pytest.raises(ConflictError, match="Change them once it is live"):
+            submit(switch, **keys)
     for max_hops in (20, 21):
         submit(switch, max_hops=max_hops)
     client.start_cluster()

@@ -90,6 +90,7 @@ def test_after_a_lost_store_no_token_works_until_the_operator_vouches_for_it():
         vouched_for = after(tuesday, latest, is_its_past=False, keeps_tokens=True)
         assert vouched_for.tenants["acme"].token_sha256 == "second"
     assert after(monday, tuesday, keeps_tokens=True).tenants["acme"].token_sha256 == "second"
+    assert not after(first, None, keeps_tokens=True).tenants["acme"].token_sha256
 
 
 def test_a_leader_whose_clock_is_behind_gives_a_token_no_more_than_its_lifetime():

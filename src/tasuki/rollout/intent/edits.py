@@ -32,6 +32,7 @@ from tasuki.rollout.model.inheritance import (
     InheritanceChangedError,
     as_of,
     require_inheritance,
+    require_saved_cells_kept,
 )
 from tasuki.rollout.model.message_forms import count_earlier_of_form
 from tasuki.rollout.model.obstacles import Obstacle
@@ -107,6 +108,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         require_inheritance(state, edit.name, edit.restores, edit.inheritance)
     if edit.entries.merged_strings not in (None, state.strings.get(edit.deployment, {})):
         raise InheritanceChangedError(f"{edit.name} got new strings during this edit. Send it again.")
+    require_saved_cells_kept(state, known, build)
     check_ports(situation, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)

@@ -11,7 +11,7 @@ acknowledging commit compares the inheritance once more, and the edit begins aga
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
-from tasuki.errors import UnavailableError
+from tasuki.errors import ConflictError, UnavailableError
 from tasuki.forwarding import Register
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.state import State, version_key
@@ -67,6 +67,19 @@ def release_with_the_cells(state: State, deployment: Deployment) -> Release | No
     latest = state.release(deployment.target)
     has_cells = latest and any(each.id in state.saved_cells for each in latest.build.registers)
     return latest if has_cells else None
+
+
+def require_saved_cells_kept(state: State, deployment: Deployment | None, build: Build) -> None:
+    """Until a deployment that has come back serves, its latest version is all that describes its cells."""
+    if deployment is None or deployment.serving is not None:
+        return
+    keeper = release_with_the_cells(state, deployment)
+    if keeper and not {each for each in keeper.build.registers if each.id in state.saved_cells} <= {
+        *build.registers
+    }:
+        raise ConflictError(
+            f"{deployment.name} is coming back with its registers. Change them once it is live."
+        )
 
 
 def inheritance_of_next(

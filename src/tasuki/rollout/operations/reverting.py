@@ -39,6 +39,7 @@ def keep_tokens_ended(
     elif not are_vouched_for:
         state.named_tokens = IndexedTable()
     tokens = state.tenant_tokens
+    stopped_before_the_backup = {key: each for key, each in tokens.items() if each.is_in_doubt}
     for key, token in replaced.tenant_tokens.items():
         tokens[key] = max(token, tokens.get(key, token))
     if knows_what_followed:  # Before schema 7 a token's change was not recorded, and only its outcome shows.
@@ -49,7 +50,9 @@ def keep_tokens_ended(
     for name, tenant in state.tenants.items():
         tokens.setdefault(tenant.identity(name), TenantToken(tenant.created_s, tenant.token_sha256))
     if are_vouched_for or not knows_what_followed:
-        tokens.update({key: replace(each, is_in_doubt=not are_vouched_for) for key, each in tokens.items()})
+        for key, each in list(tokens.items()):
+            is_in_doubt = not are_vouched_for or each == stopped_before_the_backup.get(key)
+            tokens[key] = replace(each, is_in_doubt=is_in_doubt)
     for name, tenant in state.tenants.items():
         last = tokens[tenant.identity(name)]
         state.tenants[name] = replace(tenant, token_sha256="" if last.is_in_doubt else last.sha256)
