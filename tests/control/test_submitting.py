@@ -425,6 +425,18 @@ async def test_a_repeat_that_is_older_than_the_receipts_is_not_made_again(app):
     assert await app.rows() == [route(1, KEPT_RECEIPTS - 1)]
 
 
+async def test_a_late_repeat_that_tells_no_age_is_not_made_again(app):
+    await app.put(PLAIN.keys(route(1, 0)))
+    await app.write(modify=[route(1, 999)], key="first")
+    for value in range(KEPT_RECEIPTS):
+        await app.write(modify=[route(1, value)], key=str(value))
+    writes = app.leader.entries._writer.deployment(app.leader.state.named("app").id)
+    writes.replace_records(1, writes.revision, compact(writes.logs[1].records))
+    document, headers = {"modify": [route(1, 999)]}, {"Idempotency-Key": "first"}
+    assert (await app.http.post(f"{PATH}/entries", json=document, headers=headers)).status_code == 503
+    assert await app.rows() == [route(1, KEPT_RECEIPTS - 1)]
+
+
 @pytest.mark.parametrize("more", [{}, {"Idempotency-Age": "1"}], ids=["by the short cut", "by its route"])
 async def test_a_receipt_is_kept_for_as_long_as_its_repeat_is_under_way(app, more):
     document = json.dumps({"modify": [route(1, 999)]}).encode()

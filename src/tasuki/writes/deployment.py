@@ -83,7 +83,7 @@ class DeploymentWrites:
         self._latest_origin = 0
         self.cut_short = {key for key, each in stored.receipts.items() if each.leaves_cells}
         """The keys of the requests that an earlier leader left between their entries and their cells."""
-        self._receipts = stored.receipts
+        self._receipts, self.spent = stored.receipts, stored.spent
         self._noted_s: dict[str, float] = {}
         """When each receipt that has no record in the log was kept, oldest first."""
         self._undated = dict.fromkeys(key for key, each in stored.receipts.items() if not each.revision)
@@ -159,6 +159,7 @@ class DeploymentWrites:
             yield log.head_key(self.id)
         yield from self._to_store
         yield from self.receipt_keys()
+        yield from (log.spent_key(self.id, number) for number in self.spent.records)
         for lineage, each in self.logs.items():
             yield from (log.record_key(self.id, lineage, record.revision) for record in each.records)
         for lineage, record in self._saving[1].items() if self._saving else ():
@@ -536,6 +537,8 @@ class DeploymentWrites:
         self.cut_short.discard(key)
         self.forgotten_s = math.inf
         self._to_store[log.receipt_key(self.id, key)] = None
+        for number, traces in self.spent.add(key).items():
+            self._to_store[log.spent_key(self.id, number)] = traces
 
     def _transaction(self) -> JointTransaction:
         latest, *others = self._versions

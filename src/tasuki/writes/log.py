@@ -21,6 +21,7 @@ from tasuki.entries import Changes, Code, ItemChange, ItemKind, Rejection, Space
 from tasuki.entries.items import are_surely_all_new, count_and_start, decode_changes, encode
 from tasuki.forwarding.feeds import FeedRecord
 from tasuki.forwarding.packets import REVISIONS
+from tasuki.writes.spent import SpentWriteKeys
 
 RECORD_OVERHEAD_BYTES = 128
 """About what a record's key and framing take, in the store and in memory."""
@@ -264,6 +265,7 @@ class StoredWrites:
     head: LogHead = field(default_factory=LogHead)
     logs: defaultdict[int, WriteLog] = field(default_factory=lambda: defaultdict(WriteLog))
     receipts: dict[str, WriteReceipt] = field(default_factory=dict)
+    spent: SpentWriteKeys = field(default_factory=SpentWriteKeys)
 
 
 def head_key(deployment: str) -> str:
@@ -278,6 +280,10 @@ def receipt_key(deployment: str, key: str) -> str:
     return f"{PREFIX}{deployment}:receipt:{key}"
 
 
+def spent_key(deployment: str, number: int) -> str:
+    return f"{PREFIX}{deployment}:spent:{number:016}"
+
+
 def load(values: Mapping[str, bytes]) -> dict[str, StoredWrites]:
     """Pick the writes out of the store's ledger, by deployment."""
     found: dict[str, StoredWrites] = defaultdict(StoredWrites)
@@ -290,6 +296,8 @@ def load(values: Mapping[str, bytes]) -> dict[str, StoredWrites]:
             stored.logs[int(name.partition(".")[0])].append(
                 msgspec.msgpack.decode(values[key], type=FeedRecord)
             )
+        elif kind == "spent":
+            stored.spent.records[int(name)] = values[key]
         else:
             stored.receipts[name] = msgspec.msgpack.decode(values[key], type=WriteReceipt)
     for stored in found.values():

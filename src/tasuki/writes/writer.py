@@ -227,6 +227,8 @@ class Writer:
 
         The time that it has waited here does not count, since `keeping_receipt` has held the receipt.
         """
+        if key in self.deployment(deployment).spent:
+            return True
         waited_s = self._situation.now_s - self._in_use_since_s.get(key, self._situation.now_s)
         if not age_s or age_s - waited_s + _AGE_MARGIN_S <= self._history_s:
             return False

@@ -185,7 +185,7 @@ class LiveEntries:
     ) -> WriteOutcome | None:
         """Return what the same request wrote before, once that is live, whatever the program is by now.
 
-        Raise if it was first sent so long ago, by its `age_s`, that its receipt may be gone.
+        Raise if its receipt is gone, or may be by its `age_s`.
         """
         writes = self._writer.deployment(intent.find(self._state, name).id)
         if repeatable is None:
@@ -196,7 +196,7 @@ class LiveEntries:
         earlier = self._writer.answer_of_a_predecessor(writes.id, repeatable)
         if earlier is None and self._writer.may_have_forgotten(writes.id, repeatable.key, age_s):
             raise UnavailableError(
-                f"This write was first sent {age_s:.0f} s ago, and whether it was made is no longer known. "
+                "This write was first sent so long ago that whether it was made is no longer known. "
                 "It is not made again. Read the entries to find out."
             )
         return earlier

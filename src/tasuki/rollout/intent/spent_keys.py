@@ -15,7 +15,7 @@ from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.refusal_records import SpentKeys
 from tasuki.rollout.model.state import State
 
-_HASH_BYTES = 8
+TRACE_BYTES = 8
 KEYS_IN_A_RECORD, RECORDS_IN_A_SHARE = 512, 256
 _AGE_MARGIN_S = 5.0
 _FORGOTTEN = "its answer is no longer known. It is not made again. Look at its effect, or use a new key."
@@ -30,11 +30,11 @@ def add(draft: State, table: str, owners_and_keys: Iterable[tuple[str, str]], no
     """Note the keys whose records have just been dropped from a table of the state."""
     added: dict[str, bytes] = {}
     for owner, key in owners_and_keys:
-        added[owner] = added.get(owner, b"") + _hash(key)
+        added[owner] = added.get(owner, b"") + trace_of(key)
     for owner, hashes in added.items():
         share = dict(sorted(_by_share(draft.spent_keys).get((table, owner), {}).items()))
         last = max(share, default=0)
-        if share and len(share[last].hashes) < KEYS_IN_A_RECORD * _HASH_BYTES:
+        if share and len(share[last].hashes) < KEYS_IN_A_RECORD * TRACE_BYTES:
             draft.spent_keys[last] = SpentKeys(table, owner, share[last].hashes + hashes, now_s)
             continue
         draft.spent_keys[draft.next_serial()] = SpentKeys(table, owner, hashes, now_s)
@@ -46,7 +46,7 @@ def add(draft: State, table: str, owners_and_keys: Iterable[tuple[str, str]], no
 
 def require_unspent(state: State, table: str, owner: str, key: str) -> None:
     """Raise if a table once had a record under this key."""
-    wanted = _hash(key)
+    wanted = trace_of(key)
     if any(wanted in each.hashes for each in _by_share(state.spent_keys).get((table, owner), {}).values()):
         raise UnavailableError(f"This Idempotency-Key was used so long ago that {_FORGOTTEN}")
 
@@ -63,5 +63,5 @@ def forget_owner(draft: State, owner: str) -> None:
         del draft.spent_keys[serial]
 
 
-def _hash(key: str) -> bytes:
-    return hashlib.blake2b(key.encode(errors="replace"), digest_size=_HASH_BYTES).digest()
+def trace_of(key: str) -> bytes:
+    return hashlib.blake2b(key.encode(errors="replace"), digest_size=TRACE_BYTES).digest()
