@@ -3,7 +3,7 @@
 import os
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -147,3 +147,32 @@ async def test_a_flipped_bit_in_the_databases_own_file_loses_no_commit(tmp_path)
     harm_file(tmp_path / "running/store.db", "flipped")
     async with open_store(f"sqlite:{tmp_path / 'running/store.db'}") as store:
         expect_once_mended(await store.get("key0") == b"precious")
+
+
+@known_issue("A checkpoint that a reader holds up copies only some pages, and only the log has the others.")
+async def test_a_damaged_log_loses_no_commit_while_another_program_reads(tmp_path):
+    running, crashed = tmp_path / "running", tmp_path / "crashed"
+    running.mkdir()
+    async with open_store(f"sqlite:{running / 'store.db'}") as store:
+        head, written = None, {}
+
+        async def write(numbers):
+            nonlocal head
+            for number in numbers:
+                puts = {f"key{number % 7}": os.urandom(100_000 + 10_000 * number)}
+                head = await store.swap("head", head, b"%d" % number, StoreWrite(puts))
+                written.update(puts)
+
+        await write(range(12))
+        with closing(sqlite3.connect(running / "store.db")) as reader:
+            reader.execute("BEGIN")
+            reader.execute("SELECT count(*) FROM pairs").fetchall()
+            await write(range(12, 20))
+            shutil.copytree(running, crashed, ignore=shutil.ignore_patterns("*-shm"))
+    harm_file(crashed / "store.db-wal", "deleted")
+    found = None
+    async with open_store(f"sqlite:{crashed / 'store.db'}") as store:
+        with suppress(DamagedError):
+            found = {key: await store.get(key) for key in written}
+    assert found in (None, written)
+    expect_once_mended(found == written)
