@@ -364,6 +364,10 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 - [A blocked drain makes a restart drop what it would have buffered](bugs/buffering/a-blocked-drain-ends-buffering.md)
 - [Planned work can still leave a deployment without a backup](decisions/one-set-of-rules-for-backups.md)
 - [A silent rack of a wide deployment holds the leader for seconds](bugs/overload/a-wide-deployments-failure-stalled-the-leader.md)
+- [A reader keeps a damaged log from being mended](bugs/store/a-reader-kept-a-damaged-log-from-being-mended.md)
+- [Planned work can take a register's last arbiter](bugs/planner/a-drain-takes-the-last-arbiter.md)
+- [A paused relay is awaited at each crossing](bugs/planner/a-paused-relay-is-awaited-at-each-crossing.md)
+- [A clock that was behind for a moment ends tokens early](bugs/access/a-clock-that-was-behind-ended-tokens.md)
 - [Reading the status slows a leader that is behind](bugs/leader-stalls/status-reads-slow-a-leader-that-is-behind.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)

@@ -1,0 +1,31 @@
+"""After a lost store a tenant's token is in doubt, until the operator vouches for it."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.rollout import State
+from tasuki.rollout.intent import tenancy
+from tasuki.rollout.operations.restoring import restored
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_reverting import give_token
+from tests.support.known_issues import expect_once_mended, known_issue
+
+
+@pytest.mark.parametrize(
+    "is_set", [False, pytest.param(True, marks=known_issue("A change of a tenant notes its empty token."))]
+)
+def test_a_second_restore_brings_a_token_back_although_its_tenant_was_changed(is_set):
+    world = Scenario()
+    give_token(world, "first")
+    backup = world.leader.state
+
+    def after(latest: State | None, **options: bool) -> State:
+        return restored(backup, world.fabric, after_serial=1000, now_s=world.now_s, latest=latest, **options)
+
+    latest = after(None)
+    assert not latest.tenants["acme"].token_sha256
+    if is_set:
+        situation = replace(world.situation, state=latest)
+        latest = tenancy.put_tenant(situation, "acme", latest.tenants["acme"], "operator")
+    expect_once_mended(after(latest, keeps_tokens=True).tenants["acme"].token_sha256 == "first")
