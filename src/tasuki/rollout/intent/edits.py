@@ -2,6 +2,7 @@
 
 from collections.abc import Set
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 from operator import attrgetter
 
 from tasuki.errors import ConflictError
@@ -159,10 +160,11 @@ def note_written_sets(deployment: Deployment, names: Set[str], given: Situation)
 def _pass_over(situation: Situation, edit: Edit, inheritance: Inheritance) -> State:
     """Finish an edit that replaces versions which never served. It keeps the counts set in a saved config."""
     passed_over = pass_over(situation.state, edit.deployment, inheritance.entries_of)
-    epochs = {each.counter_epoch for each in passed_over}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
-    saved = sorted(epoch for epoch in epochs if epoch > inheritance.counter_epoch)
+    # A version that went back to the serving counters has carried the earlier ones over, or has ended them.
+    epochs = (each.counter_epoch for each in reversed(passed_over))
+    saved = sorted(set(takewhile(lambda epoch: epoch > inheritance.counter_epoch, epochs)))
     return carry_set_counts_over(situation, edit.deployment, saved, to_epoch=inheritance.counter_epoch)
 
 

@@ -58,8 +58,7 @@ def skip_numbers(state: State, deployment: Deployment, *, through: int) -> None:
 def pass_over(state: State, deployment: str, origin: int) -> list[Version]:
     """Record in a draft that the latest version starts from `origin`, and return those that it passes over.
 
-    Those have discarded no row after all, so an undo must bring none back. One that an earlier edit or undo
-    has passed over is not returned again.
+    Those have discarded no row after all, so an undo must bring none back.
     """
     since = [each for each in _kept(state, deployment) if each.number >= origin]
     for version, following in pairwise(since):
@@ -68,7 +67,7 @@ def pass_over(state: State, deployment: str, origin: int) -> list[Version]:
         state.versions[version_key(deployment, version.number)] = replace(
             version, forgotten_through=following.number - 1, forgotten_set_aside=()
         )
-    return [each for each in since[:-1] if each.number > origin and not each.is_passed_over]
+    return [each for each in since[:-1] if each.number > origin]
 
 
 def set_aside_after(state: State, deployment: str, number: int, *, through: int) -> list[tuple[int, str]]:
