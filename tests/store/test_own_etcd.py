@@ -22,7 +22,7 @@ HTTP2_PREFACE = b"PRI "
 
 
 @contextlib.contextmanager
-def own_etcd(folder, quota_bytes):
+def own_etcd(folder, quota_bytes, *flags):
     """Yield the client port of one plain member."""
     if (program := find_etcd()) is None:
         pytest.skip("etcd is not installed: run `make etcd`")
@@ -37,7 +37,7 @@ def own_etcd(folder, quota_bytes):
             "initial-cluster": f"default={peer}",
             "quota-backend-bytes": quota_bytes,
         }
-        command = [program, *(f"--{name}={value}" for name, value in options.items())]
+        command = [program, *(f"--{name}={value}" for name, value in options.items()), *flags]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:
                 yield port

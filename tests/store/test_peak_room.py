@@ -32,9 +32,10 @@ def test_the_reserve_neither_goes_to_other_files_nor_starves_them(tmp_path, case
     run_with_own_mounts("tests.store.shared_disk", tmp_path, case)
 
 
-async def test_a_restore_or_a_repair_that_lacks_room_leaves_the_leader_in_place(tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--backend-batch-interval=1m"]], ids=["default", "sizes_lag"])
+async def test_a_restore_or_a_repair_that_lacks_room_leaves_the_leader_in_place(tmp_path, flags):
     present, other = ([os.urandom(MIB) for _ in range(9)] for _ in range(2))
-    with own_etcd(tmp_path, 16 * MIB) as port:
+    with own_etcd(tmp_path, 16 * MIB, *flags) as port:
         async with open_store(f"etcd:127.0.0.1:{port}") as store:
             term = await campaign(store, "a", "")
             await term.put_blobs(present)

@@ -76,6 +76,7 @@ class Unreliable:
     def __init__(self, store, fate):
         self.usage = store.usage
         self.get, self.scan, self.compact = store.get, store.scan, store.compact
+        self.settle = store.settle
         self.store, self.fate, self.delayed = store, fate, []
 
     async def swap(self, *request):

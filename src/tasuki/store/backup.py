@@ -199,6 +199,7 @@ async def require_room(store: Store, backup: Backup, present: Values, restored: 
 
 
 async def _require_room_for(store: Store, needed_bytes: int, operation: str) -> None:
+    await _patiently(store.settle)
     usage = await _patiently(store.usage)
     if needed_bytes > (free_bytes := usage.fillable_bytes - usage.used_bytes):
         raise QuotaError(

@@ -134,6 +134,13 @@ class EtcdStore:
         overhead_bytes = max(0, int(_UNFILLED_SHARE * capacity_bytes) - KEPT_FREE_BYTES)
         return Usage(status.dbSizeInUse, capacity_bytes, overhead_bytes)
 
+    async def settle(self) -> None:
+        """A member's size counts only the batches that it has committed, and hashing commits the open one."""
+        with suppress(UnavailableError):  # An etcd with roles lets only its root hash.
+            await self._by_preference[0].call(
+                "Maintenance/Hash", messages.HashRequest(), timeout_s=_LONGEST_DEADLINE_S
+            )
+
     async def compact(self) -> None:
         """Forget the history from before the last call, unless a scan of ours may still be reading it."""
         if self._scans_under_way:

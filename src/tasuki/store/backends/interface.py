@@ -87,7 +87,11 @@ class Store(Protocol):
         It never raises `UnavailableError`.
         """
 
-    async def usage(self) -> Usage: ...
+    async def usage(self) -> Usage:
+        """It may lack the writes of the last moments."""
+
+    async def settle(self) -> None:
+        """Have `usage` include every write so far. This may read the whole store."""
 
     async def compact(self) -> None:
         """Free the room that deleted and overwritten values take."""

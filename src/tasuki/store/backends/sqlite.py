@@ -94,6 +94,9 @@ class SqliteStore:
     async def silent_members(self, timeout_s: float) -> list[str]:
         return []
 
+    async def settle(self) -> None:
+        """Do nothing, since SQLite's count of pages includes every commit."""
+
     async def usage(self) -> Usage:
         """Measure the store's use. Its limit is the room on its disk."""
 

@@ -57,6 +57,9 @@ class ProxiedStore:
     async def usage(self) -> Usage:
         return cast(Usage, await self._call("usage"))
 
+    async def settle(self) -> None:
+        await self._call("settle")
+
     async def compact(self) -> None:
         await self._call("compact")
 
