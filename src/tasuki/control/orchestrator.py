@@ -38,7 +38,7 @@ from tasuki.rollout.model.records import HomeRecord
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import LeaderTerm, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING
-from tasuki.store.pulse import start_pulse
+from tasuki.store.pulse import keep_a_pulse
 from tasuki.system.program_clock import PROGRAM_CLOCK
 from tasuki.system.timeouts import within
 from tasuki.wire.directory import Address, NodeAddresses
@@ -111,6 +111,8 @@ async def _run(settings: OrchestratorSettings) -> None:
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(die_if_hung())
+            if len(settings.directory.orchestrators) > 1:
+                tasks.create_task(keep_a_pulse(settings.store_url, address))
             server = ServerContext(settings, store)
             tasks.create_task(collect_garbage(lambda: not (server.leader and server.leader.is_busy)))
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
@@ -133,7 +135,6 @@ async def _serve_term(
     server: ServerContext, term: LeaderTerm, solvers: _Solvers, absent: Collection[str]
 ) -> None:
     log.info("leading", epoch=term.epoch)
-    start_pulse(term, server.settings.store_url)
     server.takeover.begin()
     try:
         await _lead(server, term, solvers, absent)

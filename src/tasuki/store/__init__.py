@@ -2,7 +2,7 @@
 
 ```
 term, election, backup     what the orchestrator and the operator use
-pulse                      keeps the term of a leader that lacks a core
+pulse                      keeps the term of a leader that is busy, or lacks a core
 ledger, blobs              atomic changes of any size; content-addressed data
 records                    values of any size, cut into pieces
 fence                      every write of a term, each guarded by the one before

@@ -3,7 +3,7 @@
 A leader writes the head several times a second. The other orchestrators poll it, and bid once it has been
 unchanged for a timeout. A bid is a compare-and-swap on that unchanged value, so it fails if the leader has
 written since. The timeout is short if the leader's machine says that its process is gone, or does not answer
-at all. The timeout begins again at each pulse of a leader that lacks a core (see `pulse`).
+at all. The timeout begins again at each pulse of a leader that is busy or lacks a core (see `pulse`).
 
 A leader that can reach no controller, or can start no worker, keeps writing but asks for relief. Another
 orchestrator then bids if it can do both. So leadership moves to where it is useful, and stays put while no
@@ -47,8 +47,8 @@ class Timing:
     It is not 0, since that diagnosis may be wrong.
     """
     pulse_after_s: float = 1.25
-    """A leader that lacks a core writes pulses once its last heartbeat is this old: see `pulse.py`."""
-    work_per_heartbeat_s: float = 1.0
+    """Pulses vouch for a working leader once its last heartbeat is this old: see `pulse.py`."""
+    work_per_heartbeat_s: float = 15.0
     longest_starvation_s: float = 60.0
     """Pulses end after `work_per_heartbeat_s` of processor time with no heartbeat, or after this long."""
     relief_after_s: float = 2.0

@@ -1,60 +1,99 @@
-"""Keeps the term of a leader that is working, and gets too little of a core to write its heartbeat in time.
+"""Keeps the term of a leader that is working, and is too busy or too starved to write its heartbeat in time.
 
-A heartbeat waits its turn on the event loop. So a thread of the leader's writes a *pulse* when one is late,
-and the other orchestrators then count the silence afresh. A successor would only begin the same work cold.
+A heartbeat waits its turn on the event loop. So each orchestrator has a process that writes a *pulse* when
+one is late, and the others then count the silence afresh. A successor would only begin the same work cold.
+A thread would not do, since it stands still during any long call in C, such as a collection of garbage.
 
-The invariant: a leader is replaced for what it fails to do in its own processor time, and not for time in
-which it waited for a core. So there is no pulse for an event loop that is blocked, nor for one that has run
-for `work_per_heartbeat_s` with no heartbeat. A leader that is paused or cut off can write none.
+The invariant: a term lasts while the leader's thread runs, whatever it is running. There is no pulse for a
+leader that is blocked, paused, dead or cut off. Only its length tells an endless loop from long work, so
+pulses end once the thread has run for `work_per_heartbeat_s` with no heartbeat.
 """
 
 import asyncio
 import contextlib
+import os
 import secrets
-import threading
+import signal
+import subprocess
+import sys
 import time
-from collections.abc import Callable
+
+import msgspec
+import structlog
 
 from tasuki.errors import UnavailableError
-from tasuki.store.backends.interface import StoreWrite
+from tasuki.store.backends.interface import Store, StoreWrite
 from tasuki.store.backends.urls import open_store
 from tasuki.store.election import DEFAULT_TIMING, PULSE_KEY, Timing
-from tasuki.store.term import LeaderTerm
+from tasuki.store.fence import HEAD_KEY, Head
+from tasuki.system.child_processes import progress_of_main_thread
+
+_LOOKS_BEFORE_A_PULSE = 5
+_RESTART_AFTER_S = 1.0
+
+log = structlog.get_logger()
 
 
-class Starvation:
-    """Tells from an event loop's processor time whether a lack of it explains a late heartbeat."""
+class LateHeartbeat:
+    """Tells from a thread's processor time whether its work, or its wait for a core, explains a silence."""
 
-    def __init__(self, timing: Timing, worked_s: float) -> None:
+    def __init__(self, timing: Timing, now_s: float, worked_s: float) -> None:
+        """The arguments are of the moment when the last heartbeat was first seen."""
         self._timing = timing
-        self._quiet_s = 0.0
+        self._seen_s = now_s
         self._worked_s = self._worked_at_heartbeat_s = worked_s
 
-    def explains(self, *, quiet_s: float, worked_s: float) -> bool:
-        """Take in how long ago the last heartbeat was, and all the processor time of the loop so far."""
-        timing, has_worked = self._timing, worked_s > self._worked_s
-        if quiet_s < max(self._quiet_s, timing.heartbeat_s):
-            self._worked_at_heartbeat_s = self._worked_s
-        self._quiet_s, self._worked_s = quiet_s, worked_s
-        had_little_time = worked_s - self._worked_at_heartbeat_s < timing.work_per_heartbeat_s
-        return (
-            has_worked and had_little_time and timing.pulse_after_s <= quiet_s < timing.longest_starvation_s
-        )
+    def is_explained(self, now_s: float, worked_s: float, *, is_runnable: bool = False) -> bool:
+        timing, is_working = self._timing, is_runnable or worked_s > self._worked_s
+        self._worked_s = worked_s
+        may_be_hung = worked_s - self._worked_at_heartbeat_s >= timing.work_per_heartbeat_s
+        is_due = timing.pulse_after_s <= now_s - self._seen_s < timing.longest_starvation_s
+        return is_working and is_due and not may_be_hung
 
 
-def start_pulse(term: LeaderTerm, store_url: str, timing: Timing = DEFAULT_TIMING) -> None:
-    """Have a thread vouch for the calling thread's event loop, until the term is over."""
-    clock = time.pthread_getcpuclockid(threading.get_ident())
-    pulsing = _pulse(term, store_url, timing, lambda: time.clock_gettime(clock))
-    threading.Thread(target=asyncio.run, args=(pulsing,), name="pulse", daemon=True).start()
+async def keep_a_pulse(store_url: str, address: str, timing: Timing = DEFAULT_TIMING) -> None:
+    """Have a process vouch for this one's main thread whenever `address` leads, until cancelled."""
+    arguments = str(os.getpid()), store_url, address, msgspec.json.encode(timing).decode()
+    while True:
+        try:
+            await _run([sys.executable, "-P", "-m", __name__, *arguments])
+        except OSError as error:
+            log.warning("the pulse does not start", error=str(error))
+        await asyncio.sleep(_RESTART_AFTER_S)
 
 
-async def _pulse(term: LeaderTerm, store_url: str, timing: Timing, worked_s: Callable[[], float]) -> None:
-    starvation = Starvation(timing, worked_s())
+async def _run(command: list[str]) -> None:
+    process = subprocess.Popen(command, stdin=subprocess.DEVNULL)  # noqa: ASYNC220
+    try:
+        log.warning("the pulse has ended", code=await asyncio.to_thread(process.wait))
+    finally:
+        process.kill()
+
+
+# In the pulse's process
+
+
+async def _vouch(parent: int, store_url: str, address: str, timing: Timing) -> None:
+    seen, late = None, None
     async with open_store(store_url) as store:
-        while not term.is_over:
-            if starvation.explains(quiet_s=term.quiet_s, worked_s=worked_s()):
-                with contextlib.suppress(UnavailableError):
-                    pulse = f"{term.epoch} {secrets.token_hex(8)}".encode()
-                    await store.swap(PULSE_KEY, await store.get(PULSE_KEY), pulse, StoreWrite())
-            await asyncio.sleep(timing.heartbeat_s)
+        while os.getppid() == parent:
+            with contextlib.suppress(UnavailableError, OSError):
+                value = await store.get(HEAD_KEY)
+                is_runnable, worked_s = progress_of_main_thread(parent)
+                if late is None or value != seen:
+                    seen, late = value, LateHeartbeat(timing, time.monotonic(), worked_s)
+                elif value and late.is_explained(time.monotonic(), worked_s, is_runnable=is_runnable):
+                    await _write_pulse(store, Head.decode(value), address)
+            await asyncio.sleep(timing.pulse_after_s / _LOOKS_BEFORE_A_PULSE)
+
+
+async def _write_pulse(store: Store, head: Head, address: str) -> None:
+    if head.address == address:
+        pulse = f"{head.epoch} {secrets.token_hex(8)}".encode()
+        await store.swap(PULSE_KEY, await store.get(PULSE_KEY), pulse, StoreWrite())
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, with which the pulse ends.
+    _parent, _url, _address, _timing = sys.argv[1:]
+    asyncio.run(_vouch(int(_parent), _url, _address, msgspec.json.decode(_timing, type=Timing)))

@@ -72,11 +72,6 @@ class LeaderTerm:
     def is_over(self) -> bool:
         return self._fence.ended.is_set()
 
-    @property
-    def quiet_s(self) -> float:
-        """How long ago the last write landed. Any write is a heartbeat."""
-        return self._fence.quiet_s
-
     async def lost(self) -> None:
         """Wait until this term is known to be over."""
         await self._fence.ended.wait()
