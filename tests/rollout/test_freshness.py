@@ -10,7 +10,7 @@ LONGEST_CATCH_UP_S = DEFAULT_POLICY.longest_catch_up_s
 
 def damage(uncounted=False, repair_ages_s=(), *, is_repairing=False):
     return SimpleNamespace(
-        has_uncounted_losses=lambda deployment=None: uncounted and deployment in (None, "hit"),
+        has_uncounted_losses=lambda: uncounted,
         is_worth_waiting_for=lambda: uncounted or is_repairing,
         repair_ages_s=lambda: dict(repair_ages_s),
     )
@@ -22,12 +22,17 @@ class Term:
     def __init__(self) -> None:
         self.now_s, self.silent_since_s, self.uncounted = 100, math.inf, False
         self.stored_until_s = math.inf
+        self.looked_at: set[str | None] = set()
         self.freshness = Freshness(
             100,
             lambda: min(self.now_s, self.silent_since_s),
-            lambda: damage(self.uncounted),
+            self.damage_of,
             stored_age_s=lambda: self.now_s - self.stored_until_s,
         )
+
+    def damage_of(self, deployment: str | None):
+        self.looked_at.add(deployment)
+        return damage(self.uncounted and deployment in (None, "hit"))
 
     def step(self, *, takes_s=1, uncounted=False, repair_ages_s=()) -> list[bool]:
         """Whether counts are withheld, each second. The last is after the step has ended."""
@@ -163,3 +168,13 @@ def test_counts_are_withheld_while_the_stored_ones_are_old():
     assert [term.step()[0] for _ in range(5)] == [False] * 3 + [True] * 2
     term.stored_until_s = math.inf
     assert term.step() == [False]
+
+
+def test_a_read_during_a_long_step_looks_at_no_other_deployment_and_waits_for_none():
+    term = settled()
+    term.looked_at.clear()
+    term.now_s, term.uncounted = term.now_s + 4, True
+    assert not term.freshness.is_behind(term.now_s, deployment="sound")
+    assert term.looked_at == {"sound"}
+    assert term.freshness.is_behind(term.now_s, deployment="hit")
+    assert not term.freshness.is_behind(term.now_s, deployment="sound")

@@ -463,8 +463,8 @@ class Leader:
         if is_news and not can_wait:
             self._woken.set()
 
-    def _damage(self) -> Damage:
-        return Damage(self.situation(), self._tried_to_repair)
+    def _damage(self, deployment: str | None = None) -> Damage:
+        return Damage(self.situation(), self._tried_to_repair, of=deployment)
 
     # Saving and solving
 

@@ -76,13 +76,13 @@ class _Sums(Mapping[str, Counter[str]]):
     """Adds a deployment's packets up when they are asked for."""
 
     stored: State
-    losses: Mapping[int, int]
+    situation: Situation
     packet_outs: Mapping[str, int]
 
     def __getitem__(self, deployment: str) -> Counter[str]:
         if deployment != NO_DEPLOYMENT and deployment not in self.stored.deployments:
             raise KeyError(deployment)
-        packets = packets_of(self.stored, deployment, self.losses)
+        packets = packets_of(self.stored, deployment, Damage(self.situation, of=deployment).known_losses())
         if deployment in self.packet_outs:
             packets["waiting"] += self.packet_outs[deployment]
         return packets
@@ -95,7 +95,7 @@ class _Sums(Mapping[str, Counter[str]]):
 
 
 class PacketCounts:
-    """Many answers share one look at the failures' losses, which may cost more than the rest of an answer."""
+    """Answers that are given at nearly the same time show the counts of the same instant."""
 
     def __init__(self) -> None:
         self._counts = DeploymentCounts({}, Counted())
@@ -111,7 +111,7 @@ class PacketCounts:
     ) -> DeploymentCounts:
         """Sum the `stored` counts only, since other counts are lost if a node and the leader die together."""
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
-            packets = _Sums(stored, Damage(situation).known_losses(), packet_outs or {})
+            packets = _Sums(stored, situation, packet_outs or {})
             self._counts, self._summed_s = (
                 DeploymentCounts(packets, situation.counted, stored),
                 situation.now_s,

@@ -110,7 +110,8 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
     for node in generation.routing.entries:
         if progress := situation.heard(node, generation):
             # A suspended link carries nothing either, and one end may take it for cut.
-            live[node] = replace(progress, severed={**progress.away, **progress.severed})
+            severed = {**progress.away, **progress.severed}
+            live[node] = replace(progress, severed=severed) if progress.away else progress
         elif node not in generation.invited or _has_joined(situation, node, generation) is not False:
             silent.add(node)
     if not silent.isdisjoint(situation.fabric.endpoints) or not silent.isdisjoint(generation.routing.copiers):
@@ -413,12 +414,16 @@ def _suspects(situation: Situation) -> list[Generation]:
 
 
 class Damage:
-    """The generations that are hit and still open, at one instant. The planner has seen those in `tried`."""
+    """The generations that are hit and still open, at one instant. The planner has seen those in `tried`.
 
-    def __init__(self, situation: Situation, tried: Container[int] = ()) -> None:
+    The damage `of` one deployment is found with no look at the others.
+    """
+
+    def __init__(self, situation: Situation, tried: Container[int] = (), *, of: str | None = None) -> None:
         self._situation = situation
         self._tried = tried
-        self._hit = [each for each in _suspects(situation) if is_hit(situation, each)]
+        suspects = _suspects(situation) if of is None else situation.state.generations_of(of)
+        self._hit = [each for each in suspects if each.stage is Stage.COMMITTED and is_hit(situation, each)]
         self.hit = frozenset(generation.number for generation in self._hit)
 
     def known_losses(self) -> dict[int, int]:
@@ -433,10 +438,8 @@ class Damage:
         """Say whether a repair will yet close some, though their losses may be known."""
         return any(self._awaited())
 
-    def has_uncounted_losses(self, deployment: str | None = None) -> bool:
-        """Ask about one deployment, or else about all."""
-        hits = (hit for hit in self._awaited() if deployment in (None, hit.deployment))
-        return any(lost_packets(self._situation, hit) is None for hit in hits)
+    def has_uncounted_losses(self) -> bool:
+        return any(lost_packets(self._situation, hit) is None for hit in self._awaited())
 
     def under_repair(self) -> Iterator[tuple[Generation, Generation]]:
         """Pair each damaged generation with the one that replaces it."""

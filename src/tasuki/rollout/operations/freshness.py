@@ -97,18 +97,25 @@ class Freshness:
         self,
         now_s: float,
         heard_until_s: Callable[[], float],
-        damage: Callable[[], Damage],
+        damage: Callable[[str | None], Damage],
         policy: Policy = DEFAULT_POLICY,
         *,
         stored_age_s: Callable[[], float] = float,
     ) -> None:
-        """`stored_age_s` says how old the reports are whose counts have been stored, and so are shown."""
+        """`damage` gives one deployment's, or all for None.
+
+        `stored_age_s` says how old the reports are whose counts have been stored, and so are shown.
+        """
         self._stored_age_s = stored_age_s
         self._policy = policy
         self._heard_until_s = heard_until_s
         self._damage = damage
         self._last_deaf_s = self._step_began_s = -math.inf
-        self._began_s = self._all_counted_s = self._behind_from_s = now_s
+        self._began_s = self._behind_from_s = now_s
+        # By deployment, and under None for all: when its losses were last known to be counted, and from when
+        # its counts are withheld for a failure that waits for a stalled planner.
+        self._counted_s: dict[str | None, float] = {None: now_s}
+        self._uncounted_from_s: dict[str | None, float] = {}
         self._repairs_due_s: dict[int, float] = {}
         self._was_absent = True
 
@@ -117,7 +124,7 @@ class Freshness:
 
         After an absence the repairs are waited for too, since they decide on packets buffered long ago.
         """
-        self._look(now_s, lambda: left)
+        self._look(now_s, None, lambda _: left)
         earlier, self._repairs_due_s = self._repairs_due_s, {}
         for generation, age_s in left.repair_ages_s().items():
             due_s = now_s - age_s + self._policy.uncounted_for_s
@@ -125,36 +132,40 @@ class Freshness:
         self._step_began_s = began_s
         is_unsettled = left.is_worth_waiting_for() if self._was_absent else left.has_uncounted_losses()
         if began_s >= self._last_deaf_s and not is_unsettled:
-            self._all_counted_s, self._behind_from_s, self._was_absent = now_s, math.inf, False
+            self._behind_from_s, self._was_absent = math.inf, False
+            self._counted_s, self._uncounted_from_s = {None: now_s}, {}
 
     def deaf_s(self, now_s: float) -> float:
         """Say for how long some nodes' reports have been stuck in a controller, or have had no controller."""
         return now_s - max(self._heard_until_s(), self._began_s)
 
     def is_behind(self, now_s: float, *, allow_stale: bool = False, deployment: str | None = None) -> bool:
-        """Say whether to withhold counts. One `deployment`'s do not wait for the repairs of others."""
-        self._look(now_s, self._damage)
+        """Say whether to withhold counts. For one `deployment`'s, no other is looked at or waited for."""
+        self._look(now_s, deployment, self._damage)
         if not allow_stale and self.deaf_s(now_s) >= self._policy.stall_s:
             return True
         stored_until_s = now_s - self._stored_age_s()
         if self._is_waiting(stored_until_s + self._policy.stored_within_s, now_s):
             return True
+        uncounted_from_s = self._uncounted_from_s.get(deployment, math.inf)
+        if self._is_waiting(self._behind_from_s, now_s) or self._is_waiting(uncounted_from_s, now_s):
+            return True
         is_overdue = any(self._is_waiting(due_s, now_s) for due_s in self._repairs_due_s.values())
-        return self._is_waiting(self._behind_from_s, now_s) or (
-            is_overdue and self._damage().has_uncounted_losses(deployment)
-        )
+        return is_overdue and self._damage(deployment).has_uncounted_losses()
 
-    def _look(self, now_s: float, damage: Callable[[], Damage]) -> None:
+    def _look(self, now_s: float, deployment: str | None, damage: Callable[[str | None], Damage]) -> None:
+        has_stalled = now_s >= self._step_began_s + self._policy.stall_s or None in self._uncounted_from_s
         if now_s >= self._heard_until_s() + self._policy.stall_s:
             is_news = self._last_deaf_s < self._step_began_s
             if is_news and not self._is_waiting(self._behind_from_s, now_s):
                 self._behind_from_s = now_s
             self._last_deaf_s, self._was_absent = now_s, True
-        elif now_s >= self._step_began_s + self._policy.stall_s and self._behind_from_s == math.inf:
-            if damage().has_uncounted_losses():
-                self._behind_from_s = max(now_s, self._all_counted_s + self._policy.uncounted_for_s)
+        elif has_stalled and self._behind_from_s == math.inf and deployment not in self._uncounted_from_s:
+            if damage(deployment).has_uncounted_losses():
+                counted_s = max(self._counted_s[None], self._counted_s.get(deployment, -math.inf))
+                self._uncounted_from_s[deployment] = max(now_s, counted_s + self._policy.uncounted_for_s)
             else:
-                self._all_counted_s = now_s
+                self._counted_s[deployment] = now_s
 
     def _is_waiting(self, from_s: float, now_s: float) -> bool:
         return from_s <= now_s < from_s + self._policy.longest_catch_up_s
