@@ -74,23 +74,37 @@ class Sum(Mapping[Key, Amount]):
         return len(self._totals)
 
 
-_last_total: tuple[Charges, Sum[tuple[str, str], float], Sum[tuple[str, str], float], Sum[str, int]]
-_last_total = {}, Sum({}, {}), Sum({}, {}), Sum({}, {})
+_Sums = tuple[Sum[tuple[str, str], float], Sum[tuple[str, str], float], Sum[str, int]]
+_last_total: tuple[Charges, _Sums] = {}, (Sum({}, {}), Sum({}, {}), Sum({}, {}))
+
+
+def total_of(charges: Charges) -> Occupancy:
+    """Add up the charges of all deployments."""
+    load, spare_load, route_entries = _sums_of(charges)
+    return Occupancy(load=load, spare_load=spare_load, route_entries=route_entries)
 
 
 def others_of(charges: Charges, deployment: str | None) -> Occupancy:
     """Add up the charges of all but one deployment."""
+    (load, spare_load, route_entries), own = _sums_of(charges), charges.get(deployment or "", _NOTHING)
+    return Occupancy(
+        load=load.replacing(own.load, {}),
+        spare_load=spare_load.replacing(own.spare_load, {}),
+        route_entries=route_entries.replacing(own.route_entries, {}),
+    )
+
+
+def _sums_of(charges: Charges) -> _Sums:
     global _last_total
-    summed, load, spare_load, route_entries = _last_total
-    others = charges.copy() if isinstance(charges, IndexedTable) else IndexedTable(charges)
-    others.put(deployment or "", None)
-    for name, charge in differences(summed, others).items():
+    summed, (load, spare_load, route_entries) = _last_total
+    for name, charge in differences(summed, charges).items():
         old, new = summed.get(name, _NOTHING), charge or _NOTHING
         load = load.replacing(old.load, new.load)
         spare_load = spare_load.replacing(old.spare_load, new.spare_load)
         route_entries = route_entries.replacing(old.route_entries, new.route_entries)
-    _last_total = others.sealed(), load, spare_load, route_entries
-    return Occupancy(load=load, spare_load=spare_load, route_entries=route_entries)
+    sums = load, spare_load, route_entries
+    _last_total = charges.snapshot if isinstance(charges, IndexedTable) else dict(charges), sums
+    return sums
 
 
 def still_fits(
@@ -106,11 +120,11 @@ def still_fits(
     Backups that were short of room anyway would be so again, and then only the loads count.
     """
     backups_fitted = all(warning.code != "backup_capacity" for warning in routing.warnings)
-    others = others_of(now, deployment)
+    total, own = total_of(now), now.get(deployment, _NOTHING)
     for link in routing.load.keys() | routing.spare_load.keys():
-        taken, mine = others.load.get(link, 0.0), routing.load.get(link, 0.0)
+        taken, mine = total.load.get(link, 0.0) - own.load.get(link, 0.0), routing.load.get(link, 0.0)
         if backups_fitted:
-            taken += others.spare_load.get(link, 0.0)
+            taken += total.spare_load.get(link, 0.0) - own.spare_load.get(link, 0.0)
             mine += routing.spare_load.get(link, 0.0)
         if mine and taken + mine > capacity_mbps[link] + TOLERANCE_MBPS:
             growth_mbps, spare_growth_mbps = _growth_mbps(link, deployment, before, now)

@@ -6,7 +6,6 @@ invitations until the rack reports that number. On hearing of it, the rack gives
 VNI. What comes later, in that boot or the next, came while the VNI was its present owner's.
 """
 
-from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.state import State, VniOwner, VniOwners
 
@@ -38,5 +37,5 @@ def unheard_transfers(state: State, rack: str) -> dict[int, int]:
     """Return, by VNI, the number of each transfer that a rack has not confirmed."""
     if (known := state.vni_owners.get(rack)) is None:
         return {}
-    heard = state.tallies.get(rack, Tally()).last_transfer
+    heard = state.tallies[rack].last_transfer if rack in state.tallies else 0
     return {vni: owner.transfer for vni, owner in known.by_vni.items() if owner.transfer > heard}

@@ -25,6 +25,7 @@ from tasuki.p4 import BUCKETS_PREFIX
 from tasuki.rollout.counts.accounts import book_lost_registers, book_written_off
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Stage, as_stored
+from tasuki.rollout.model.indexed import inverted, mapped
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.registers.quorums import (
@@ -43,13 +44,23 @@ from tasuki.rollout.view.situation import Situation, in_words
 Keepers = Mapping[str, tuple[ReplicaSet, ...]]
 
 
-def keepers_of(state: State) -> dict[str, set[str]]:
+def keepers_of(state: State) -> Mapping[str, frozenset[str]]:
     """Return, by switch, the registers whose cells or votes it must keep."""
+    return _all_together(_kept_by_node(state.generations))
+
+
+@inverted
+def _kept_by_node(generation: Generation) -> Mapping[str, set[str]]:
     kept: dict[str, set[str]] = {}
-    for register, replicas in _all_kept(state):
-        for node in replicas.members:
+    for register, all_replicas in generation.keepers.items() if generation.stage is Stage.COMMITTED else ():
+        for node in (each for replicas in all_replicas for each in replicas.members):
             kept.setdefault(node, set()).add(register)
     return kept
+
+
+@mapped
+def _all_together(by_generation: Mapping[int, set[str]]) -> frozenset[str]:
+    return frozenset[str]().union(*by_generation.values())
 
 
 def kept_on_disk(state: State, node: str) -> Iterator[str]:

@@ -3,8 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
-from tasuki.fabric import Fabric, Port
+from tasuki.fabric import Demand, Fabric, Port
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.forwarding.entries import NextHop, ordered_groups
 from tasuki.place import Chain, Route, Routing
@@ -12,7 +13,7 @@ from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.indexed import cached_while_alive, differences, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.registers.keeping import keepers_of, kept_on_disk
@@ -35,7 +36,7 @@ class NodeConfigs:
         all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
         configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
         starting, orders = _awaiting_routes(state), _orders_to_leave(state.generations)
-        closed = [each for each in state.generations.unusual if each.stage is Stage.CLOSED]
+        closed = state.generations.closed
         for name in nodes:
             if not (node := state.node(name)).boot:
                 continue
@@ -59,7 +60,7 @@ class NodeConfigs:
                 transfers=unheard_transfers(state, name),
                 leaving=dict(orders.get(name, {})),
                 closed=frozenset(
-                    each.number for each in closed if is_endpoint and each.deployment in commits
+                    each.number for each in (closed if is_endpoint else ()) if each.deployment in commits
                 ),
             )
         return configs
@@ -125,13 +126,22 @@ def _commits(generations: list[Generation]) -> tuple[int, ...]:
     return tuple(each.number for each in generations if each.stage is not Stage.PENDING)
 
 
+@mapped
+def _lacking_routes(plan: ReleasePlan) -> Release | None:
+    return plan.serving if plan.deployment.lacks_routes else None
+
+
+@mapped
+def _interrupted(plan: ReleasePlan) -> Release | None:
+    return plan.serving if plan.deployment.is_interrupted and plan.deployment.target is not None else None
+
+
 def _awaiting_routes(state: State) -> defaultdict[str, list[str]]:
     """List, by endpoint, the deployments that have a port there and no routes."""
     awaiting = defaultdict(list)
-    for deployment in unsettled_deployments(state):
-        if deployment.lacks_routes and (release := state.release(deployment.serving)):
-            for port in release.chain.service.host_ports:
-                awaiting[port.endpoint].append(deployment.id)
+    for deployment, release in sorted(_lacking_routes(plans_of(state)).items()):
+        for port in release.chain.service.host_ports:
+            awaiting[port.endpoint].append(deployment)
     return awaiting
 
 
@@ -141,8 +151,8 @@ def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> di
     for deployment in dict.fromkeys(deployments):
         # This is the release of its routes. After a stop it has none yet, and its hosts may be sending.
         release = state.release(state.deployments[deployment].serving)
-        for port in release.chain.service.host_ports if release else ():
-            if port.endpoint == endpoint:
+        for port in _attachment_of(release.chain).ports.get(endpoint, {}).values() if release else ():
+            if not port.is_cpu:
                 served[port.vni] = deployment
     return served
 
@@ -201,7 +211,7 @@ def changed_nodes(before: State, after: State) -> set[str]:
             changed.update(generation.routing.entries)
         if was and was.stage is not Stage.PENDING:  # A port that has moved may be waiting for its end.
             for later in after.generations_of(was.deployment):
-                changed.update(later.routing.entries.keys() & {p.endpoint for p in _ports_of(after, later)})
+                changed.update(later.routing.entries.keys() & _racks_of(after, later))
     if before.deployments.stamp is not after.deployments.stamp:
         ports = _starting_ports(before) ^ _starting_ports(after)
         changed.update(endpoint for endpoint, _ in ports if endpoint in after.nodes)
@@ -214,12 +224,8 @@ def _orders(generation: Generation) -> set[tuple[str, int]]:
 
 def _starting_ports(state: State) -> set[tuple[str, int]]:
     """Return the endpoint and the VNI of each port that may be announced although it has no routes."""
-    ports: set[tuple[str, int]] = set()
-    for deployment in unsettled_deployments(state):
-        is_to_start = deployment.is_interrupted and deployment.target is not None
-        if is_to_start and (serving := state.release(deployment.serving)):
-            ports.update((port.endpoint, port.vni) for port in serving.chain.service.host_ports)
-    return ports
+    services = (release.chain.service for release in _interrupted(plans_of(state)).values())
+    return {(port.endpoint, port.vni) for service in services for port in service.host_ports}
 
 
 def _sender_rules(state: State) -> tuple[SenderRule, ...]:
@@ -269,7 +275,8 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             bindings[index] = Binding(
                 segment.id, bank, segment.registers, lineage, release.build.counter_epoch
             )
-    ports = {port.port: port for port in chain.service.ports if port.endpoint == node}
+    attached = _attachment_of(chain)
+    ports = attached.ports.get(node, {})
     neighbours = peers.union(*(entry.sources for entry in entries)) if generation.invited else set()
     waits = (*generation.waits, *generation.silent_waits)
     return NodeRoutes(
@@ -290,8 +297,8 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             for register, kept in generation.keepers.items()
             if node in generation.routing.holders.get(register, ())
         },
-        demand=tuple(row for row in chain.service.demand if row.from_port in ports),
-        ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
+        demand=attached.demand.get(node, ()),
+        ingresses=attached.racks,
         copiers=generation.routing.copiers,
         allowances={
             index: _allowance(chain, generation.routing.routes, index, node)
@@ -322,13 +329,34 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         is_withheld=generation.is_withheld,
         drops_stale_packets=node in generation.unswept,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
-        cpu_port=chain.service.cpu_port.port if chain.service.cpu_port else None,
+        cpu_port=attached.cpu_port,
         earlier_ports={
             number: earlier
             for number, port in ports.items()
             if (earlier := _earlier_ports(state, generation, port))
         },
     )
+
+
+class _Attachment(NamedTuple):
+    """A deployment's ports by their racks, and the rows of demand that start at each rack."""
+
+    ports: Mapping[str, Mapping[int, Port]]
+    demand: Mapping[str, tuple[Demand, ...]]
+    racks: tuple[str, ...]
+    cpu_port: int | None
+
+
+@cached_while_alive
+def _attachment_of(chain: Chain) -> _Attachment:
+    service, racks = chain.service, {port.port: port.endpoint for port in chain.service.ports}
+    ports, demand = defaultdict[str, dict[int, Port]](dict), dict[str, tuple[Demand, ...]]()
+    for port in service.ports:
+        ports[port.endpoint][port.port] = port
+    for row in service.demand:
+        demand[racks[row.from_port]] = (*demand.get(racks[row.from_port], ()), row)
+    cpu_port = service.cpu_port.port if service.cpu_port else None
+    return _Attachment(dict(ports), demand, tuple(sorted(ports)), cpu_port)
 
 
 def _earlier_ports(state: State, generation: Generation, port: Port) -> tuple[tuple[str, int], ...]:
@@ -339,10 +367,15 @@ def _earlier_ports(state: State, generation: Generation, port: Port) -> tuple[tu
     present, found = _ports_of(state, generation), set[tuple[str, int]]()
     for older in state.generations_of(generation.deployment):
         is_open = older.stage is Stage.COMMITTED and older.number < generation.number
-        if is_open and port not in (former := _ports_of(state, older)):
+        if is_open and (former := _ports_of(state, older)) is not present and port not in former:
             racks = {each.endpoint for each in former if each not in present}
             found.update((rack, older.number) for rack in racks if rack in older.routing.entries)
     return tuple(sorted(found))
+
+
+def _racks_of(state: State, generation: Generation) -> tuple[str, ...]:
+    release = state.release(generation.release)
+    return _attachment_of(release.chain).racks if release else ()
 
 
 def _ports_of(state: State, generation: Generation) -> tuple[Port, ...]:

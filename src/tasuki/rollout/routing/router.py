@@ -1,14 +1,15 @@
 """Works out a deployment's next generation: its routes, its tags, and what it has to do without."""
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Sequence, Set
 from dataclasses import replace
 from functools import partial
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding.packets import TAGS
 from tasuki.place import (
     GENERATIONS,
     TOLERANCE_MBPS,
+    Network,
+    Occupancy,
     Routing,
     is_overloaded,
     most_route_entries,
@@ -16,11 +17,12 @@ from tasuki.place import (
 )
 from tasuki.rollout.counts.losses import is_hit
 from tasuki.rollout.model.deployment_records import Deployment, Release, Step
-from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import charge_for, charges_of, lasting_entries
 from tasuki.rollout.model.state import State, link_ends
-from tasuki.rollout.model.sums import others_of, still_fits
+from tasuki.rollout.model.sums import still_fits, total_of
 from tasuki.rollout.registers import handovers, keeping, standbys
 from tasuki.rollout.routing import buffering, drain_plan, early_routes, rest, schedule, usable_copies
 from tasuki.rollout.routing.flips import counted_on, is_a_repair, release_to_run
@@ -34,6 +36,7 @@ from tasuki.rollout.routing.harms import (
     worsened_links,
 )
 from tasuki.rollout.routing.sweeps import unswept_nodes
+from tasuki.rollout.routing.tags import allocate_tags
 from tasuki.rollout.view.giving_up import is_given_up, is_gone
 from tasuki.rollout.view.jobs import ForJob, ForSlice, Procedure
 from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob, Routings
@@ -206,7 +209,7 @@ class Router:
         # better than leaving a later generation no entries.
         lacked_entries = job.without_bypasses
         while True:
-            first_tags = _allocate_tags(situation, deployment, routing)
+            first_tags = allocate_tags(situation.fabric, state, deployment, routing)
             shortages = first_tags.reasons if isinstance(first_tags, Refusal) else ()
             shortages += unreserved_entries(situation, deployment, release, routing)
             full = {reason.subjects[0] for reason in shortages}
@@ -452,11 +455,17 @@ def _missing(
 
 def usual_nodes(situation: Situation, deployment: str, release: Release) -> set[str]:
     """Return the nodes that a release's paths and backups use while nothing is away."""
-    usual = set(release.carrying) | schedule.switches_to_rest_on(situation.state, deployment)
+    resting = schedule.switches_to_rest_on(situation.state, deployment)
+    return _nodes_of(situation.network, release) | resting
+
+
+@cached_while_alive
+def _nodes_of(network: Network, release: Release) -> set[str]:
+    usual = set(release.carrying)
     for route in release.placement.routes:
         usual.update(route.path)
     for port in release.chain.service.ports:
-        usual.update((port.endpoint, *situation.fabric.endpoints[port.endpoint].switches))
+        usual.update((port.endpoint, *network.fabric.endpoints[port.endpoint].switches))
     return usual
 
 
@@ -470,43 +479,15 @@ def unreserved_entries(
     """
     reserved, reasons = charge_for(release).route_entries, []
     needed = {node: GENERATIONS * count for node, count in lasting_entries(routing).items()}
-    beyond = {node: count for node, count in needed.items() if count > reserved.get(node, 0)}
-    others = others_of(charges_of(situation.state), deployment.id).route_entries if beyond else {}
+    if not (beyond := {node: count for node, count in needed.items() if count > reserved.get(node, 0)}):
+        return ()
+    charges = charges_of(situation.state)
+    total, own = total_of(charges).route_entries, charges.get(deployment.id, Occupancy()).route_entries
     for node, count in beyond.items():
-        free = max(0, most_route_entries(situation.fabric, node) - others.get(node, 0))
+        free = max(0, most_route_entries(situation.fabric, node) - total.get(node, 0) + own.get(node, 0))
         if count > free:
             message = f"Two generations of {deployment.name} need {count} route entries on {node}."
             reasons.append(
                 Reason("route_entries", f"{message} It has {free}.", count, free, subjects=(node,))
             )
     return tuple(reasons)
-
-
-def _allocate_tags(
-    situation: Situation, deployment: Deployment, routing: Routing
-) -> Mapping[str, int] | Refusal:
-    """Find each node a block of free tags for its entries, and return the first tag of each block."""
-    generations, replaced = situation.state.generations, situation.state.pending(deployment.id)
-    first_tags, reasons = {}, []
-    for node, entries in routing.entries.items():
-        count, free, blocks = len(entries), most_route_entries(situation.fabric, node), []
-        for number, others in generations.entries_by_node.get(node, {}).items():
-            if (other := generations[number]) is not replaced:
-                blocks.append((other.first_tags[node], len(others)))
-                # A closed generation keeps its tags until its counts are final, but has left most switches.
-                if other.stage is not Stage.CLOSED or node in other.unheard:
-                    free -= len(others)
-        first_tags[node] = _first_gap(blocks, count)
-        if count > free or first_tags[node] + count > TAGS:
-            message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."
-            reasons.append(Reason("route_entries", message, count, free, subjects=(node,)))
-    return Refusal(tuple(reasons)) if reasons else first_tags
-
-
-def _first_gap(blocks: list[tuple[int, int]], count: int) -> int:
-    start = 0
-    for first, size in sorted(blocks):
-        if first - start >= count:
-            break
-        start = first + size
-    return start
