@@ -26,11 +26,11 @@ from tasuki.rollout.background.shortening import Shortening, find_shorter, relea
 from tasuki.rollout.draining import displacing
 from tasuki.rollout.draining.wanted_moves import (
     down_switches,
-    facts_of_a_move,
     is_called_off,
     is_overtaken,
     may_try_moving,
     move_ahead_of_target,
+    scope_of_a_move,
     stuck_if_it_fails,
     wanted_moves,
 )
@@ -41,6 +41,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import pace, rest, spares
 from tasuki.rollout.view.budget import Budget, generations_to_reprogram
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
+from tasuki.rollout.view.setbacks import note_failure
 from tasuki.rollout.view.situation import Situation
 
 _SPLITTERS_FOR_A_SEARCH = 16
@@ -172,7 +173,7 @@ class Upkeep:
         situation = self._now()
         setbacks = situation.memory.moves
         # The move counts as failed until it has succeeded, so that an error is not repeated at once.
-        setback = situation.setback(setbacks.get(deployment.id), facts_of_a_move(situation, move), ())
+        setback = note_failure(situation, setbacks.get(deployment.id), scope_of_a_move(situation, move), ())
         setbacks[deployment.id] = setback
         stuck_on = stuck_if_it_fails(situation.state, deployment, move)
         try:

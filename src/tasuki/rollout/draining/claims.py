@@ -22,6 +22,7 @@ from tasuki.rollout.draining.switches import (
     has_waited,
     lacks_a_segment,
     mark_blocked,
+    may_try_draining,
     reserve_detours,
 )
 from tasuki.rollout.hardware import restarts
@@ -263,10 +264,10 @@ def _due(situation: Situation, switches: list[str]) -> list[str]:
     to fail go last.
     """
     in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
-    setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
+    setbacks = situation.memory.drains
     if setbacks.keys().isdisjoint(in_service):
         return in_service
-    facts, awaiting = situation.facts(), _awaiting_rest(situation)
+    awaiting = _awaiting_rest(situation)
     due = [switch for switch in awaiting if switch in in_service and has_waited(situation, switch)]
     slow_tries_s = {switch: each.last_s for switch, each in setbacks.items() if each.rest_s}
     overdue = patience.overdue_switches(situation)
@@ -274,7 +275,7 @@ def _due(situation: Situation, switches: list[str]) -> list[str]:
         setback = setbacks.get(switch)
         if setback and switch in overdue:
             setback = replace(setback, rest_s=0.0)
-        if switch not in awaiting and situation.may_retry(setback, facts, after_s=after_s):
+        if switch not in awaiting and may_try_draining(situation, switch, setback):
             due.append(switch)
     return due
 

@@ -21,6 +21,8 @@ from tasuki.rollout.routing import rest, riding_out
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
+from tasuki.rollout.view.memory import Setback
+from tasuki.rollout.view.setbacks import Scope, may_retry, note_failure
 from tasuki.rollout.view.situation import Situation
 
 
@@ -172,7 +174,7 @@ def _grant_while_away(situation: Situation, switch: str) -> Procedure[None]:
     if departures.blocks(situation, switch, Departure.POWER_OFF) or _has_kept_cells(situation, switch):
         return
     setback = situation.memory.drains.get(switch) if situation.state.node(switch).blocked else None
-    if not situation.may_retry(setback, situation.facts(), after_s=situation.policy.retry_drain_s):
+    if not may_try_draining(situation, switch, setback):
         return
     allow_drops = switch in situation.state.may_drop()
     rehearsing = partial(rehearsal.rehearse_drain, switches=[switch], allow_drops=allow_drops)
@@ -223,6 +225,17 @@ def reserve_detours(situation: Situation, verdict: Refusal | rehearsal.Rehearsed
     return ()
 
 
+def may_try_draining(situation: Situation, switch: str, earlier: Setback | None) -> bool:
+    return may_retry(situation, earlier, _scope(situation, switch), after_s=situation.policy.retry_drain_s)
+
+
+def _scope(situation: Situation, switch: str) -> Scope:
+    """A drain names its switch, the neighbours that are away, and the deployments with copies on it."""
+    state = situation.state
+    away = state.nodes.out_of_service.keys() & situation.fabric.neighbours.get(switch, ())
+    return Scope(wanting(state, switch), (switch, *away))
+
+
 def mark_blocked(
     situation: Situation, switch: str, reasons: tuple[Reason, ...], *, may_pass: bool = False
 ) -> None:
@@ -231,7 +244,9 @@ def mark_blocked(
     If the obstacle `may_pass` when other detours end, the switch first waits for rest.
     """
     node, memory = situation.state.node(switch), situation.memory
-    memory.drains[switch] = situation.setback(memory.drains.get(switch), situation.facts(), reasons)
+    memory.drains[switch] = note_failure(
+        situation, memory.drains.get(switch), _scope(situation, switch), reasons
+    )
     is_awaited = switch in situation.state.under_maintenance() or lacks_a_segment(
         situation, switch, wanted_segments(situation.state)
     )

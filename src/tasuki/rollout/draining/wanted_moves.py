@@ -1,6 +1,6 @@
 """Which releases must be placed again, and whether an attempt that has failed is worth repeating."""
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 
@@ -15,6 +15,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest, spares
 from tasuki.rollout.routing.drain_plan import flips_before_it_moves
 from tasuki.rollout.view.misfits import misfits
+from tasuki.rollout.view.setbacks import Scope, facts_of_all, may_retry
 from tasuki.rollout.view.situation import Situation
 
 
@@ -242,8 +243,9 @@ def may_try_moving(situation: Situation, deployment: str, move: ReleaseMove) -> 
     if not is_stuck or deployment in rest.owed_room(situation):
         # The last attempt lost a race, was for another release or request, or had less room.
         return not earlier.last_s <= situation.now_s < earlier.last_s + policy.tick_s
-    return situation.may_retry(earlier, facts_of_a_move(situation, move), after_s=policy.retry_move_s)
+    return may_retry(situation, earlier, scope_of_a_move(situation, move), after_s=policy.retry_move_s)
 
 
-def facts_of_a_move(situation: Situation, move: ReleaseMove) -> Hashable:
-    return situation.facts(), move.avoid
+def scope_of_a_move(situation: Situation, move: ReleaseMove) -> Scope:
+    """A placement may use any room, so it names all deployments."""
+    return Scope(inputs=(facts_of_all(situation), move.avoid))

@@ -34,6 +34,7 @@ from tasuki.rollout.routing.router import Router, route_job, usual_nodes
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
+from tasuki.rollout.view.setbacks import Scope, may_retry, note_failure
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -233,13 +234,21 @@ def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
     earlier = situation.memory.routes.get(deployment.id)
     if earlier and deployment.lacks_routes and situation.now_s > earlier.last_s + 1:
         return True  # The deployment waits for a timer, which expires with no change of the facts.
-    return earlier is None or situation.may_retry(
-        earlier, _facts(situation, deployment), after_s=0, back_off_s=situation.policy.routes_back_off_s
+    return earlier is None or may_retry(
+        situation,
+        earlier,
+        _scope(situation, deployment),
+        after_s=0,
+        back_off_s=situation.policy.routes_back_off_s,
     )
 
 
-def _facts(situation: Situation, deployment: Deployment) -> tuple[object, int | None]:
-    return situation.facts(), release_to_run(situation, deployment)
+def _scope(situation: Situation, deployment: Deployment) -> Scope:
+    """A search for routes also names the nodes that they would usually take, and are away."""
+    serial = release_to_run(situation, deployment)
+    release = situation.state.release(serial)
+    usual = usual_nodes(situation, deployment.id, release) if release else set()
+    return Scope([deployment.id], usual.intersection(situation.state.nodes.out_of_service), serial)
 
 
 def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> Procedure[None]:
@@ -323,10 +332,10 @@ def _note_setback(situation: Situation, deployment: Deployment, obstacles: tuple
     setbacks = situation.memory.routes
     earlier = setbacks.pop(deployment.id, None)
     if obstacles:
-        setback = situation.setback(earlier, _facts(situation, deployment), obstacles)
+        failure = note_failure(situation, earlier, _scope(situation, deployment), obstacles)
         is_a_flip = release_to_run(situation, deployment) != deployment.serving
         may_pass = is_a_flip and not rest.are_routes_at_rest(situation, besides=deployment.id)
-        setbacks[deployment.id] = replace(setback, may_pass=may_pass)
+        setbacks[deployment.id] = replace(failure, may_pass=may_pass)
 
 
 def _passing_flaws(situation: Situation, proposal: Generation) -> tuple[Reason, ...]:

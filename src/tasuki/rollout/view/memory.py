@@ -5,6 +5,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 from cachetools import LRUCache
 
@@ -19,6 +20,13 @@ _KEPT_SERIALS = 4096
 _KEPT_DETOURS = 1024
 
 
+class Facts(NamedTuple):
+    """What a search has named, and all else that it may depend on: see `setbacks.py`."""
+
+    named: object
+    others: object
+
+
 @dataclass(frozen=True, slots=True)
 class Setback:
     """An attempt that failed: against which facts, why, and when it did so first and last.
@@ -27,7 +35,7 @@ class Setback:
     attempt that was slow is not repeated for `rest_s` from its start.
     """
 
-    facts: Hashable
+    facts: Facts | None
     reasons: tuple[Reason, ...]
     first_s: float
     last_s: float

@@ -4,12 +4,12 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 """
 
 import math
-from collections.abc import Collection, Hashable
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
 from typing import Any, NamedTuple
 
-from tasuki.fabric import Fabric, Reason
+from tasuki.fabric import Fabric
 from tasuki.forwarding import Phase, Progress
 from tasuki.place import Network, Outage
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -19,7 +19,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.model.run_states import RunCause, next_run_state
 from tasuki.rollout.model.state import TABLES, State, TimelineEvent, link_ends
-from tasuki.rollout.view.memory import Memory, Setback
+from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.observed import (
     Observed,
 )
@@ -264,42 +264,7 @@ class Situation:
             rows.append(tuple(row))
         return tuple(rows)
 
-    # What has been tried
-
-    def facts(self) -> Hashable:
-        """Summarise everything except the time that a drain, a routing or a move can depend on."""
-        state = self.state
-        return (
-            self.observed.news,
-            tuple((number, generation.stage) for number, generation in state.generations.items()),
-            tuple(
-                (d.serving, d.interim, d.target, d.paused, d.stuck_release)
-                for d in state.deployments.values()
-            ),
-            self.outage(),
-            state.under_maintenance(),
-            state.may_drop(),
-            state.given_up(),
-            self.switches_to_avoid(),
-            state.topology and state.topology.edition,
-        )
-
-    def setback(self, earlier: Setback | None, facts: Hashable, reasons: tuple[Reason, ...]) -> Setback:
-        return Setback(facts, reasons, earlier.first_s if earlier else self.now_s, self.now_s)
-
-    def may_retry(
-        self, earlier: Setback | None, facts: Hashable, *, after_s: float, back_off_s: float = math.inf
-    ) -> bool:
-        """Say whether the facts have changed since a failure, or else its back-off has ended.
-
-        An attempt also depends on timers, and on whatever `facts` omits, so no failure is final. The first
-        `back_off_s` doubles with each failure, up to the policy's longest.
-        """
-        if earlier is None:
-            return True
-        if facts == earlier.facts:
-            after_s = min(max(back_off_s, earlier.last_s - earlier.first_s), self.policy.longest_back_off_s)
-        return not earlier.last_s <= self.now_s < earlier.last_s + max(after_s, earlier.rest_s)
+    # Faults
 
     def containing_faults(self, deployment: str | None, *, only_reads: bool = False) -> "_Containment":
         """Catch a bug that one deployment runs into, so that it stops the work for that deployment only.
