@@ -16,12 +16,12 @@ from tests.rollout.test_route_entries import with_entries
 from tests.support.known_issues import expect_once_mended, known_issue
 
 
-@known_issue("A drain of links moves no register's holder.")
-def test_a_drain_of_the_last_links_of_a_registers_holder_is_accepted_if_other_switches_have_room():
+@known_issue("A detour needs a copy that the drained links leave in reach.")
+def test_a_drain_of_the_last_links_of_both_holders_is_accepted_if_other_switches_have_room():
     cluster = Scenario(tiny(TWO_WAYS + " xr99 yr99 xs99 ys99", "pqrs"))
     cluster.deploy("a", "X", pps=1)
-    owner = hosts(cluster, "a")[0]
-    expect_once_mended(not try_draining_links(cluster, f"{owner}x", f"{owner}y").reasons)
+    links = [holder + relay for holder in hosts(cluster, "a") for relay in "xy"]
+    expect_once_mended(not try_draining_links(cluster, *links).reasons)
 
 
 @pytest.mark.parametrize(

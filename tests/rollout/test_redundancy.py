@@ -11,6 +11,7 @@ from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.operations.rehearsed_changes import ChangeVerdict
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_cornered_segments import hosts
+from tests.rollout.test_fabric_changes import Refit
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_partitions import progress
@@ -31,12 +32,16 @@ def put(cluster: Scenario, name: str, switches, **options) -> None:
     cluster.settle()
 
 
-def try_draining_links(cluster: Scenario, *links: str) -> ChangeVerdict:
+def draining_links(*links: str):
     ends = [tuple(link) for link in links]
-    asking = partial(
+    return partial(
         intent.request_maintenance, name="m", switches=(), author="o", allow_drops=False, links=ends
     )
-    return cluster.answer(cluster.leader.ask(reconciler.Refit(asking, is_dry_run=True), lambda _: None))
+
+
+def try_draining_links(cluster: Scenario, *links: str) -> ChangeVerdict:
+    request = reconciler.Refit(draining_links(*links), is_dry_run=True)
+    return cluster.answer(cluster.leader.ask(request, lambda _: None))
 
 
 def is_live_or_refused(cluster: Scenario, name: str, **options) -> bool:
@@ -74,12 +79,21 @@ def test_a_copy_that_drained_links_would_cut_off_moves_if_there_is_room():
     assert (verdict.reasons, verdict.moved) == ((), ("a",))
 
 
-def test_a_drain_of_the_last_links_of_a_registers_holder_is_refused_with_a_remedy():
-    cluster = Scenario(tiny(TWO_WAYS + " xr99 yr99 xs99 ys99", "pqrs"))
-    cluster.deploy("a", "X", pps=1)
-    owner = hosts(cluster, "a")[0]
-    [reason] = try_draining_links(cluster, f"{owner}x", f"{owner}y").reasons
-    assert reason.remedy == "Drain the switch that holds the register first."
+@pytest.mark.parametrize(("copies", "leaving"), [(1, 0), (2, 0), (2, 1)])
+def test_a_register_leaves_by_its_holders_last_links_before_their_drain_is_ready(copies, leaving):
+    cluster = Refit(tiny(TWO_WAYS + " xr99 yr99 xs99 ys99", "pqrs"))
+    cluster.deploy("a", "X", pps=1, copies=copies)
+    holder = hosts(cluster, "a")[leaving]
+    links = [holder + relay for relay in "xy"]
+    assert try_draining_links(cluster, *links).reasons == ()
+    cluster.refit(draining_links(*links))
+    cluster.until(lambda: cluster.leader.state.maintenance and progress(cluster).state == "ready")
+    cluster.wiring.cut |= set(map(frozenset, links))
+    cluster.wait(3)
+    assert holder not in cluster.holders("a")
+    assert len(cluster.holders("a")) == copies
+    cluster.wiring.cut.clear()
+    cluster.expect_nothing_lost()
 
 
 def crowded(idle: int) -> Scenario:

@@ -106,6 +106,10 @@ class Network:
         """The network as routes see it during an outage, and without drained links. Views are cached."""
         return self._views(outage.nodes | outage.draining, outage.links | self.fabric.drained_links)
 
+    def alive(self, outage: Outage) -> "NetworkView":
+        """What still passes packets during an outage: draining nodes and drained links do."""
+        return self._views(outage.nodes, outage.links)
+
     def whole(self) -> "NetworkView":
         """The network with every link, drained or not."""
         return self._views(frozenset(), frozenset())

@@ -249,20 +249,25 @@ def hand_overs(
 
 
 def route_hand_overs(
-    finder: Pathfinder,
+    finders: Sequence[Pathfinder],
     graph: RouteGraph,
     draining: frozenset[str],
     moves: Mapping[tuple[str, str], list[Register]],
 ) -> Iterator[StreamPath | Reason]:
-    """Yields a stream for each hand-over, or why it has none. `finder` must see the draining nodes."""
+    """Yields a stream for each hand-over, or why it has none.
+
+    The first of the `finders` that has a path gives it. They must see the draining nodes.
+    """
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
-        if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
-            path, _ = finder.round_full_switches(path, Obstacles(draining), graph.counts)
-            yield StreamPath(path, registers, Purpose.HAND_OVER)
-        elif holder not in finder.view.absent:
-            names = tuple(register.name for register in registers)
-            message = (
-                f"{holder} cannot reach {receiver}, so its cells of {', '.join(names)} are not handed over."
-            )
-            yield Reason("no_path", message, subjects=(*names, holder))
+        for finder in finders:
+            if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
+                path, _ = finder.round_full_switches(path, Obstacles(draining), graph.counts)
+                yield StreamPath(path, registers, Purpose.HAND_OVER)
+                break
+        else:
+            if holder not in finder.view.absent:
+                names = tuple(register.name for register in registers)
+                cells = f"its cells of {', '.join(names)}"
+                message = f"{holder} cannot reach {receiver}, so {cells} are not handed over."
+                yield Reason("no_path", message, subjects=(*names, holder))

@@ -464,8 +464,12 @@ class _Draft:
         pick_up(
             graph, finder, outage.draining, self._traffic.endpoints, pickups, self._chain.stateful_segments
         )
+        finders, network = [finder], self._view.network
+        if network.fabric.drained_links:
+            # Their drain ends only once the old holders have left, so they are a stream's last resort.
+            finders.append(Pathfinder(network.alive(outage), self._chain, self._occupancy, graph.nodes()))
         unrouted = []
-        for found in registers.route_hand_overs(finder, graph, outage.draining, moves):
+        for found in registers.route_hand_overs(finders, graph, outage.draining, moves):
             if isinstance(found, StreamPath):
                 found.add_to(graph)
             else:
