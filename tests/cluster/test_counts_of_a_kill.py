@@ -1,6 +1,7 @@
 """Counts that nobody has read outlast the killing of every process, the supervisor included."""
 
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +17,10 @@ from tests.support.p4runtime import frame
 from tests.support.waiting import eventually
 
 
+def is_asleep(pid: int) -> bool:
+    return all("State:\tS" in each.read_text() for each in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
 @pytest.mark.skipif(not has_room_for_counts(), reason="/dev/shm is small")
 def test_counters_and_packet_counts_outlast_their_nodes_and_the_supervisor(tmp_path):
     with ExitStack() as stack:
@@ -27,6 +32,8 @@ def test_counters_and_packet_counts_outlast_their_nodes_and_the_supervisor(tmp_p
                 for _ in range(4):
                     host.send(datagram(switch.vni, frame(1, cell=3)))
                     switch.delivered()
+            # A kill between a delivery and its count would rightly leave that packet's fate unknown.
+            eventually(lambda: all(is_asleep(rig.cluster.processes()[rack].pid) for rack in RACKS))
             kill_everything(supervisor, rig)
         with running_rig(tmp_path / "state") as switch.rig:
             client = switch.rig.client

@@ -87,7 +87,7 @@ def test_a_trace_leaves_a_link_that_is_drained(page, visit, rig):
     rig.deploy("app", rig.vni())
     visit(view="entries")
     page.get_by_role("button", name="Trace").click()
-    link = min(each for each in eventually(crossed) if FABRIC.switches.keys() >= set(each))
+    link = min(each for each in eventually(crossed) if each[0] in LEAVES and each[1] in FABRIC.switches)
     rig.client.drain("optics", api.MaintenanceRequest(links=[api.LinkEnds(a=link[0], b=link[1])]))
     eventually(lambda: (now := crossed()) and link not in now)
 
