@@ -168,6 +168,8 @@ class DrivenSwitch:
 
     def order(self, header: LinkHeader, body: bytes = b"") -> None:
         """Queue a frame until the next `send`, or the next wait."""
+        # Until an entry has closed, it may admit packets and give them back to the agent.
+        self._unsettled += header.order is SwitchOrder.SET
         request = p4r.StreamMessageRequest()
         request.packet.payload = header.pack() + body
         self._stream.put(request.SerializeToString())
@@ -182,7 +184,10 @@ class DrivenSwitch:
         self.order(header, packet)
 
     def settle(self) -> None:
-        """Return once all injected packets have passed ingress, and those for the agent are in `frames`."""
+        """Return once all injected packets and `SET` orders have passed ingress.
+
+        The packets that the switch has given the agent until then are in `frames`.
+        """
         if self._unsettled:
             self.read([FLUSHED.first_word])
 

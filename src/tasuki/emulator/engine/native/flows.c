@@ -40,20 +40,26 @@ static size_t innermost_type(Frame frame) {
     return at;
 }
 
+static bool has_ip_header(Frame frame, size_t type_at) {
+    u16 type = ether_type(frame, type_at);
+    size_t length = from(frame, type_at + 2).length;
+    return (type == IPV4 && length >= 20) || (type == IPV6 && length >= 40);
+}
+
+/* Says whether a frame's flow is its 5-tuple. */
 bool is_ip(Frame frame) {
-    u16 type = ether_type(frame, innermost_type(frame));
-    return type == IPV4 || type == IPV6;
+    return has_ip_header(frame, innermost_type(frame));
 }
 
 u32 flow_hash(Frame frame) {
     size_t at = innermost_type(frame);
+    if (!has_ip_header(frame, at))
+        return crc32(0, slice(frame, 0, 12));
     Frame ip = from(frame, at + 2);
-    if (ether_type(frame, at) == IPV4 && ip.length >= 20)
+    if (ether_type(frame, at) == IPV4)
         return five_tuple(slice(ip, 12, 8), ip.bytes[9], ip.bytes[6] & 0x3F || ip.bytes[7],
                           slice(ip, 4 * (ip.bytes[0] & 0xF), 4));
-    if (ether_type(frame, at) == IPV6 && ip.length >= 40)
-        return five_tuple(slice(ip, 8, 32), ip.bytes[6], false, slice(ip, 40, 4));
-    return crc32(0, slice(frame, 0, 12));
+    return five_tuple(slice(ip, 8, 32), ip.bytes[6], false, slice(ip, 40, 4));
 }
 
 static inline u64 fold(u64 state, u64 word) {
