@@ -1,5 +1,6 @@
 """A machine that is lost can be replaced whatever else is under way, and has no say once it is removed."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -14,12 +15,13 @@ from tasuki.cluster.processes.messages import Life
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.control.http.routes.machines import report_machine
 from tasuki.errors import ConflictError, UnavailableError
-from tasuki.rollout import State
+from tasuki.place import Network
+from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware.machines import may_be_removed
 from tasuki.rollout.model.records import MachineRecord
+from tasuki.rollout.view.observed import Observed
 from tasuki.software import THIS_SOFTWARE
 from tests.support.cluster import FABRIC
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 @pytest.fixture(scope="module")
@@ -93,9 +95,23 @@ async def test_a_removed_machine_is_refused_although_another_has_its_name(first)
         await report_machine("c2", said, SimpleNamespace(server=SimpleNamespace(settings=settings)))
 
 
-@known_issue("The store knows a machine only by its name.")
-def test_an_orchestrator_of_a_removed_machine_does_not_lead_although_another_has_its_name(first):
+async def test_an_orchestrator_of_a_removed_machine_does_not_lead_although_another_has_its_name(first):
     again = membership.with_machine(membership.without_machine(first, "c2"), "c2", "127.0.0.9")
-    record = MachineRecord(THIS_SOFTWARE, layout=again.layout, changed_s=1.0)
-    assert may_be_removed(State(machines={"a": record}), "c2", first.layout)
-    expect_once_mended(may_be_removed(State(machines={"a": record, "c2": record}), "c2", first.layout))
+    settings = SimpleNamespace(removed_machines=(), added_in=again.added_in, machines=again.machines)
+    server = SimpleNamespace(settings=settings, machines_heard_s={}, machines_secrets={})
+    situation = Situation(Network(FABRIC), State(), Observed(), 1.0)
+
+    async def store(decide):
+        nonlocal situation
+        situation = replace(situation, state=decide(situation))
+        raise UnavailableError("The answer is of no interest.")
+
+    for name in ("a", "c2"):
+        context = SimpleNamespace(server=server, situation=situation, leader=SimpleNamespace(change=store))
+        with pytest.raises(UnavailableError):
+            await report_machine(
+                name, api.MachineReport(software=agent._SOFTWARE, layout=again.layout), context
+            )
+        assert may_be_removed(situation.state, "c2", first.layout)
+    assert not may_be_removed(situation.state, "c2", again.layout)
+    assert not may_be_removed(situation.state, "a", first.layout)

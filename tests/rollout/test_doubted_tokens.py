@@ -9,12 +9,9 @@ from tasuki.rollout.intent import tenancy
 from tasuki.rollout.operations.restoring import restored
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_reverting import give_token
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
-@pytest.mark.parametrize(
-    "is_set", [False, pytest.param(True, marks=known_issue("A change of a tenant notes its empty token."))]
-)
+@pytest.mark.parametrize("is_set", [False, True])
 def test_a_second_restore_brings_a_token_back_although_its_tenant_was_changed(is_set):
     world = Scenario()
     give_token(world, "first")
@@ -28,4 +25,4 @@ def test_a_second_restore_brings_a_token_back_although_its_tenant_was_changed(is
     if is_set:
         situation = replace(world.situation, state=latest)
         latest = tenancy.put_tenant(situation, "acme", latest.tenants["acme"], "operator")
-    expect_once_mended(after(latest, keeps_tokens=True).tenants["acme"].token_sha256 == "first")
+    assert after(latest, keeps_tokens=True).tenants["acme"].token_sha256 == "first"

@@ -1,5 +1,6 @@
 """Tenants' tokens and events through any order of changes, backups and restores."""
 
+import math
 from dataclasses import replace
 from random import Random
 
@@ -104,14 +105,26 @@ def test_a_leader_whose_clock_is_behind_gives_a_token_no_more_than_its_lifetime(
     assert not tokens.good(world.leader.state, "operator/ci", ["b"], world.now_s + 6)
 
 
-@known_issue("A lifetime is dated anew under a clock that is behind, and then seems to be over.")
 def test_a_clock_that_was_behind_for_a_moment_ends_no_token():
     world = Scenario(small_clos())
     true_s = world.now_s + 86_400
     token = NamedToken("a", "b", "read", "operator", true_s, true_s + 3600)
     world.change(tokens.add, "operator/ci", token, ["b"])
     world.change(tokens.expire)
-    expect_once_mended(tokens.good(world.leader.state, "operator/ci", ["b"], true_s + 5) is not None)
+    assert tokens.good(world.leader.state, "operator/ci", ["b"], true_s + 5)
+
+
+@pytest.mark.parametrize("behind_s", [100, 1800, 86_400])
+@pytest.mark.parametrize("corrected_after_s", [10, 3000, math.inf])
+def test_a_token_lasts_its_lifetime_whichever_clock_was_wrong(behind_s, corrected_after_s):
+    situation, true_s = Scenario(small_clos()).situation, 1e9
+    token = NamedToken("a", "b", "read", "operator", true_s, true_s + 3600)
+    state = tokens.add(replace(situation, now_s=true_s), "operator/ci", token, ["b"])
+    for age_s in range(0, 3700, 5):
+        now_s = true_s + age_s - behind_s * (age_s < corrected_after_s)
+        assert bool(tokens.good(state, "operator/ci", ["b"], now_s)) == (age_s < 3600)
+        state = tokens.expire(replace(situation, state=state, now_s=now_s))
+    assert not state.named_tokens
 
 
 def test_a_tenant_with_no_token_has_no_named_token():

@@ -8,6 +8,8 @@
 
 **Test.** `tests/cluster/test_replacing_machines.py`.
 
-**Cost.** Its bid costs one short term. If its name has since gone to a new machine, it can still lead while nobody else does.
+**Cost.** Its bid costs one short term.
+
+**Later.** It could still lead once its name had gone to a new machine, since the store knew machines only by name. Each machine's record now has the layout that added it, and an orchestrator with an earlier layout stands back too.
 
 **Found by.** A model that wrote none of the code.

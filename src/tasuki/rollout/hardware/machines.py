@@ -34,6 +34,8 @@ class SupervisorReport:
     layout: str = "1"
     removed: Collection[str] = ()
     """The machines that the leader's own cluster file has removed."""
+    added_in: str = "1"
+    """The first layout that has the reporting machine, by the leader's own cluster file."""
 
 
 def is_earlier(layout: str, *, than: str) -> bool:
@@ -46,7 +48,8 @@ def may_be_removed(state: State, name: str, layout: str) -> bool:
     """Say whether a machine with this layout is unknown to a cluster that has gone on to a later one."""
     heard = (each for each in state.machines.values() if each.changed_s)  # Not those of a backup.
     is_behind = any(is_earlier(layout, than=each.layout) for each in heard)
-    return is_behind and name not in state.machines
+    namesake = state.machines.get(name)
+    return is_behind and (namesake is None or is_earlier(layout, than=namesake.added_in))
 
 
 def is_news(state: State, name: str, report: SupervisorReport) -> bool:
@@ -65,6 +68,7 @@ def _as_reported(known: MachineRecord, report: SupervisorReport) -> MachineRecor
         outdated=report.outdated,
         secrets=report.secrets,
         layout=report.layout,
+        added_in=report.added_in if is_earlier(known.added_in, than=report.added_in) else known.added_in,
         is_upgrading=known.is_upgrading or report.is_upgrading,
     )
 

@@ -101,7 +101,8 @@ def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> Stat
     _check_ports_stay_guarded(state, state.tenants | {name: tenant})
     message = _describe_change(name, state.tenants.get(name), tenant)
     state.tenants[name] = tenant
-    _note_token(situation, name, tenant, tenant.token_sha256)
+    if tenant.token_sha256:  # A restore may have left it none. That ends no token which is only in doubt.
+        _note_token(situation, name, tenant, tenant.token_sha256)
     situation.record("tenant_changed", message, author=author)
     return state
 

@@ -4,7 +4,9 @@ The invariant: **a named token is good only while the token that its owner had w
 replacing a token that has leaked also ends every token that the thief may have made with it, and a tenant's
 tokens never pass to a later tenant of that name. A tenant that a restore has left with no token has none.
 
-Expiry is judged by the leader's clock, and then stored, since the next leader's clock may be behind.
+Expiry is judged by the leader's clock, and then stored, since the next leader's clock may be behind. A leader
+that finds a token dated in its future cannot tell which clock is wrong. So it counts the lifetime by its own
+clock as well, and forgets that second count if its clock is then stepped forward into the token's own dates.
 """
 
 from collections.abc import Collection
@@ -12,19 +14,21 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError, NotFoundError, QuotaError
 from tasuki.rollout.intent.tenancy import OPERATOR
-from tasuki.rollout.model.records import NamedToken
+from tasuki.rollout.model.records import NamedToken, RedatedLifetime
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
 MOST_TOKENS = 100
 """For each owner."""
+_READ_EVERY_S, _STEPPED_S = 20.0, 60.0
+"""A clock that has gained `_STEPPED_S` between two readings is taken to have been stepped."""
 
 
 def good(state: State, name: str, operators_digests: Collection[str], now_s: float) -> NamedToken | None:
     """Return the token `OWNER/NAME`, unless it has ended."""
     token, owner = state.named_tokens.get(name), owner_of_author(name)
-    if token is None or (token.expires_s is not None and now_s >= token.expires_s):
+    if token is None or _as_of(token, now_s) is None:
         return None
     if owner == OPERATOR:
         return token if token.owners_sha256 in operators_digests else None
@@ -32,23 +36,45 @@ def good(state: State, name: str, operators_digests: Collection[str], now_s: flo
     return token if tenant and tenant.token_sha256 and tenant.token_sha256 == token.owners_sha256 else None
 
 
+def end_s(token: NamedToken, now_s: float) -> float | None:
+    """Return when a token expires, by a clock that now reads `now_s`."""
+    if token.expires_s is None or token.redated is None or _has_caught_up(token, now_s):
+        return token.expires_s
+    return min(token.expires_s, token.redated.expires_s)
+
+
+def _has_caught_up(token: NamedToken, now_s: float) -> bool:
+    """Say whether the clock has been stepped forward, to agree with the one that dated the token."""
+    return token.redated is not None and now_s >= max(token.created_s, token.redated.read_s + _STEPPED_S)
+
+
+def _as_of(token: NamedToken, now_s: float) -> NamedToken | None:
+    """Return what to store of a token at this time, which is nothing once it has expired."""
+    if (expires_s := end_s(token, now_s)) is None:
+        return token
+    if now_s >= expires_s:
+        return None
+    if _has_caught_up(token, now_s):
+        return replace(token, redated=None)
+    read_s = token.redated.read_s if token.redated else token.created_s
+    if now_s < read_s:
+        return replace(token, redated=RedatedLifetime(now_s, now_s + expires_s - read_s))
+    if token.redated and now_s >= read_s + _READ_EVERY_S:
+        return replace(token, redated=RedatedLifetime(now_s, expires_s))
+    return token
+
+
 def outdated(state: State, now_s: float) -> list[str]:
-    """Name the tokens that have expired, or whose lifetime a leader with a later clock has dated."""
-    return [
-        name
-        for name, token in state.named_tokens.items()
-        if token.expires_s is not None and not token.created_s <= now_s < token.expires_s
-    ]
+    """Name the tokens whose records `expire` would change."""
+    return [name for name, token in state.named_tokens.items() if _as_of(token, now_s) is not token]
 
 
 def expire(given: Situation) -> State:
     """Delete the tokens that have expired. Let no other have more than its whole lifetime left."""
-    state, now_s = given.state.draft(), given.now_s
-    for name in outdated(state, now_s):
-        token = state.named_tokens[name]
-        if token.expires_s is not None and now_s < token.created_s:
-            expires_s = now_s + token.expires_s - token.created_s
-            state.named_tokens[name] = replace(token, created_s=now_s, expires_s=expires_s)
+    state = given.state.draft()
+    for name in outdated(state, given.now_s):
+        if token := _as_of(state.named_tokens[name], given.now_s):
+            state.named_tokens[name] = token
         else:
             del state.named_tokens[name]
     return state

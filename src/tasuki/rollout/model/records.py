@@ -153,6 +153,8 @@ class MachineRecord:
     """Names the machines that its cluster file has, and where the control plane runs."""
     wait: DatedWait | None = None
     """The wait of its restarts, while it has the turn."""
+    added_in: str = "1"
+    """The first layout that has it. In an earlier one, its name is that of a machine which was removed."""
 
 
 def pack(fabric: Fabric) -> bytes:
@@ -178,6 +180,15 @@ class OperatorToken:
 
 
 @dataclass(frozen=True, slots=True)
+class RedatedLifetime:
+    """A token's lifetime by a leader's clock that is behind the one which dated the token."""
+
+    read_s: float
+    """When that clock was last read."""
+    expires_s: float
+
+
+@dataclass(frozen=True, slots=True)
 class NamedToken:
     """A further token of a tenant or of the operator, kept as `OWNER/NAME`: see `intent/tokens.py`."""
 
@@ -188,3 +199,4 @@ class NamedToken:
     author: str
     created_s: float
     expires_s: float | None = None
+    redated: RedatedLifetime | None = None

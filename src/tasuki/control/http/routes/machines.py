@@ -142,7 +142,7 @@ async def plan_software(name: str, software: api.Software, context: Context) -> 
 async def report_machine(name: str, said: api.MachineReport, context: Context) -> api.MachineOrders:
     """For supervisors, which report every second and are given their orders in return."""
     _require_not_removed(context, name)
-    if machines.is_earlier(said.layout, than=context.server.settings.added_in.get(name, "1")):
+    if machines.is_earlier(said.layout, than=(added_in := context.server.settings.added_in.get(name, "1"))):
         raise ConflictError(f"An earlier machine named {name} {api.REMOVED_MACHINE}")
     if name not in context.server.settings.machines:
         raise NotFoundError(f"The cluster has no machine named {name}.")
@@ -166,6 +166,7 @@ async def report_machine(name: str, said: api.MachineReport, context: Context) -
         tuple(said.secrets),
         said.layout,
         context.server.settings.removed_machines,
+        added_in,
     )
 
     def hear(now: Situation) -> State:
