@@ -94,10 +94,7 @@ def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost():
     expect_once_mended(all(packet.delivered for packet in send_flows(others).values()))
 
 
-@pytest.mark.parametrize(
-    "has_blocked_drain",
-    [False, pytest.param(True, marks=known_issue("No route is expected of a switch in a drain."))],
-)
+@pytest.mark.parametrize("has_blocked_drain", [False, True])
 def test_packets_are_buffered_while_their_only_host_loads_after_a_crash(has_blocked_drain):
     made = fabric("wm9 mh9 hn9 ne9", "h", from_rack="w", to_rack="e")
     slow = replace(made.switches["h"], model=replace(MODEL, reprogram_ms=4000))
@@ -113,4 +110,4 @@ def test_packets_are_buffered_while_their_only_host_loads_after_a_crash(has_bloc
     sent = send_across(cluster, 20)
     idle(cluster, 10)
     assert all_arrive(cluster)
-    expect_once_mended(all(packet.delivered for packet in sent))
+    assert all(packet.delivered for packet in sent)

@@ -203,7 +203,7 @@ def _end_loading(situation: Situation, switch: str) -> None:
 def are_flows_waiting(situation: Situation) -> bool:
     """Say whether packets are buffered until a switch that is being reprogrammed returns."""
     laid = situation.state.generations.unusual
-    return any(g.waits and g.routing.stranded for g in laid) and bool(situation.reprogramming())
+    return any(g.waits and g.routing.stranded for g in laid) and bool(situation.returning())
 
 
 def has_waited(situation: Situation, switch: str) -> bool:

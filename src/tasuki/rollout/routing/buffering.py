@@ -385,7 +385,7 @@ def find_waits(
     """
     candidates = list(_groups_without_hops(release, routing, resumed))
     dead_links = situation.dead_links()
-    is_any_returning = bool(situation.reprogramming() or _rebuilt_hosts(situation, release))
+    is_any_returning = bool(situation.returning() or _rebuilt_hosts(situation, release))
     is_any_returning |= len(situation.state.hold_downs) > len(dead_links)
     is_any_silent = bool(dead_links or _silent_switches(situation))
     if not candidates or not (is_any_returning or is_any_silent):
@@ -518,7 +518,7 @@ class _Outlook:
         self._dead_links = situation.dead_links()
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
-        self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
+        self._returning = situation.returning().union(filter(situation.up, situation.recallable()))
         self._returning |= _rebuilt_hosts(situation, release)
         self._wanted = wanted_segments(situation.state)
         self._state = situation.state

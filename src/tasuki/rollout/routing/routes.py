@@ -152,7 +152,7 @@ def _is_dropping(situation: Situation, current: Generation) -> bool:
 
 def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:
     """Say whether something that it had to do without has returned, and is worth new routes yet."""
-    for name in situation.reprogramming() if current.routing.stranded and not current.waits else ():
+    for name in situation.returning() if current.routing.stranded and not current.waits else ():
         # The switch has restarted since, or gets a rebuilt copy. Stranded packets can be buffered until it is
         # loaded.
         node = situation.state.node(name)

@@ -103,6 +103,15 @@ class Situation:
         in_reach: frozenset[str] = known[Situation.reprogramming]
         return in_reach - self.state.under_maintenance() if self.state.maintenance else in_reach
 
+    def returning(self) -> frozenset[str]:
+        """Return the switches that packets may wait for.
+
+        One that is being loaded comes back into service even under maintenance, and must be claimed anew.
+        """
+        staying = self.state.under_maintenance() - self.state.may_drop() if self.state.maintenance else ()
+        loading = (each for each in staying if self.admin_state(each) is AdminState.REPROGRAMMING)
+        return self.reprogramming().union(filter(self.up, loading)) if staying else self.reprogramming()
+
     def recallable(self) -> frozenset[str]:
         """Return the draining switches that stay after all, if a failure makes flows need them."""
         return frozenset(self.switches_in(AdminState.DRAINING)) - self.state.may_drop()
