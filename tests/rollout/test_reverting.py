@@ -14,7 +14,6 @@ from tasuki.rollout.model.records import NamedToken
 from tasuki.rollout.operations.restoring import restored
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_stops import restore
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def give_token(world: Scenario, token: str) -> None:
