@@ -18,15 +18,18 @@ whose way on is closed by full switches does not stand in. It would drop packets
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import cache, reduce
 from itertools import pairwise
+from operator import or_
+from typing import NamedTuple
 
 from tasuki.fabric import RiskGroup
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place.network import FAR
-from tasuki.place.routes.graph import NextHopGroups, NextHops, RouteGraph
+from tasuki.place.routes.graph import NextHopGroups, NextHops, PortGroups, RouteGraph
 from tasuki.place.routes.paths import (
     BYPASS_SLACK_HOPS,
     SPARING,
@@ -45,8 +48,7 @@ _MOST_VISITS = 128
 _MARGINS = (SPARING, Margin())
 
 
-@dataclass(frozen=True, slots=True)
-class _Failure:
+class _Failure(NamedTuple):
     """The link from `node` to `neighbour` is dead, and perhaps the neighbour with it."""
 
     node: str
@@ -75,6 +77,19 @@ class _Course:
         return replace(self, mbps=0.0, tail_mbps=dict.fromkeys(self.tail_mbps, 0.0))
 
 
+@dataclass(slots=True)
+class _IdleTails:
+    """The tails from one host, round one failure, that carry no demand. All ECMP paths share them.
+
+    Each is added when a path first needs it, and is `lacking` until then. `groups` are by the tails in which
+    a path differs from these.
+    """
+
+    lacking: set[int]
+    next_hops: dict[int, NextHops] = field(default_factory=dict)
+    groups: dict[NextHopGroups, PortGroups] = field(default_factory=dict)
+
+
 class Protector:
     """Adds ECMP paths to a graph. `ledger` must already hold all their loads.
 
@@ -100,7 +115,12 @@ class Protector:
         self._traffic = traffic
         self._hosts = hosts
         self._shifted: dict[str, Loads] = defaultdict(dict)
-        self._idle_tails: dict[tuple[str, int, _Failure | None], NextHops] = {}
+        self._idle_tails: dict[tuple[str, _Failure | None], _IdleTails] = defaultdict(
+            lambda: _IdleTails(set(traffic.endpoints))
+        )
+        self._place_of_port = {port: place for place, port in enumerate(traffic.endpoints)}
+        self._obstacles: dict[tuple[str, _Failure, bool], list[Obstacles]] = {}
+        self._reaches_the_racks = cache(lambda host: self._reaches(host, traffic.endpoints.values()))
 
     def add_port(
         self, port: int, ecmp_paths: Sequence[EcmpPath], ways_back: Sequence[Path | None]
@@ -124,12 +144,12 @@ class Protector:
             # A packet leaves only once, so the tails' load is the first pass's.
             leaving_mbps = dict.fromkeys(tail_mbps, 0.0) if earlier_passes else tail_mbps
             course = _Course(ecmp_path, sum(tail_mbps.values()), leaving_mbps, {}, earlier_passes, course)
-            groups = self._tails(course, ecmp_path.legs[-1][-1], None)
-            if course.next_pass:
-                groups += ((PASS_PORT, entrance),)
+            to_ports: PortGroups | None = self._tails(course, ecmp_path.legs[-1][-1], None)
+            groups: NextHopGroups = ((PASS_PORT, entrance),) if course.next_pass else ()
             first_leg = (way_back or ()) if earlier_passes else ecmp_path.legs[0]
             for segment, host in reversed(list(enumerate(ecmp_path.hosts()))):
                 if course.runs:
+                    to_ports = None
                     groups = tuple(
                         (
                             port,
@@ -138,18 +158,19 @@ class Protector:
                         for port, following in enumerate(ecmp_path.forks.following(segment))
                     )
                 groups += self._owner_to_standby(course, segment, host)
-                course.runs[segment] = self._run(course, segment, host, groups)
+                course.runs[segment] = self._run(course, segment, host, groups, to_ports)
             entrance = self._protected_leg(course, 0, first_leg)
         return entrance
 
-    def _run(self, course: _Course, segment: int, host: str, groups: NextHopGroups) -> int:
+    def _run(
+        self, course: _Course, segment: int, host: str, groups: NextHopGroups, to_ports: PortGroups | None
+    ) -> int:
         first_port = PASS_PORT if course.earlier_passes else course.ecmp_path.port
         is_standby = host == self._hosts[segment].standby
         run = Run(segment, 0 if segment else first_port, is_standby, course.earlier_passes)
         # Links count each tag's packets to know their marks, so a lane shares no entry before a register.
-        return self._graph.add(
-            host, run, groups, lane=self._lane if segment in self._stateful_segments else None
-        )
+        lane = self._lane if segment in self._stateful_segments else None
+        return self._graph.add(host, run, groups, lane=lane, to_ports=to_ports)
 
     def _protected_leg(self, course: _Course, segment: int, leg: Path) -> NextHops:
         """Adds the vertices of one leg, each with a bypass, and returns the next hops of its start."""
@@ -206,14 +227,19 @@ class Protector:
         groups = self._finder.view.network.fabric.risk_groups[failure.neighbour]
         return [group for group in groups if group.kind != "switch" and start not in group.nodes]
 
-    def _ways_round(self, start: str, failure: _Failure, *, or_link: bool = True) -> Iterator[Obstacles]:
+    def _ways_round(self, start: str, failure: _Failure, *, or_link: bool = True) -> list[Obstacles]:
+        if (key := (start, failure, or_link)) not in self._obstacles:
+            self._obstacles[key] = list(self._find_ways_round(start, failure, or_link=or_link))
+        return self._obstacles[key]
+
+    def _find_ways_round(self, start: str, failure: _Failure, *, or_link: bool) -> Iterator[Obstacles]:
         """Yields what a bypass should keep off, the best choice first.
 
         A way round a whole domain is longer, so it is not sought where route entries are scarce.
         """
         suspects = [] if self._finder.entries_are_scarce else self._suspects(start, failure)
         for widest in range(len(suspects)):
-            yield Obstacles(frozenset[str]().union(*(group.nodes for group in suspects[widest:])))
+            yield Obstacles(reduce(or_, (group.nodes for group in suspects[widest:])))
         yield Obstacles(frozenset([failure.neighbour]))
         if or_link:
             yield Obstacles.of_links((failure.node, failure.neighbour))
@@ -246,45 +272,51 @@ class Protector:
         """Says whether the closed switches leave a copy every way on that the fabric gives it."""
         if not self._closed:
             return True
-        legs, finder = course.ecmp_path.legs, self._finder
+        legs = course.ecmp_path.legs
         if segment < len(self._hosts) - 1:
-            goals = [legs[each][-1] for each in self._traffic.forks.following(segment)]
-        else:
-            goals = [*self._traffic.endpoints.values(), *([legs[0][-1]] if course.next_pass else [])]
+            return self._reaches(host, [legs[each][-1] for each in self._traffic.forks.following(segment)])
+        return self._reaches_the_racks(host) and self._reaches(
+            host, [legs[0][-1]] if course.next_pass else []
+        )
+
+    def _reaches(self, host: str, goals: Iterable[str]) -> bool:
+        finder = self._finder
         in_reach = (goal for goal in goals if finder.view.hops(host, goal) < FAR)
         return all(finder.closest(host, goal, Obstacles(self._closed - {goal})) for goal in in_reach)
 
     def _stand_in(self, course: _Course, segment: int, host: str, failure: _Failure) -> int:
         """Runs a segment on a copy that is not the ECMP path's, and bypasses onward from there."""
         if segment == len(self._hosts) - 1:
-            groups = self._tails(course, host, failure)
-            if course.next_pass:
-                groups += ((PASS_PORT, self._way_on(course.next_pass, 0, host, failure)),)
-            return self._run(course, segment, host, groups)
+            to_ports, next_pass = self._tails(course, host, failure), course.next_pass
+            groups = ((PASS_PORT, self._way_on(next_pass, 0, host, failure)),) if next_pass else ()
+            return self._run(course, segment, host, groups, to_ports)
         onward = (
             self._way_on(course, each, host, failure) for each in self._traffic.forks.following(segment)
         )
-        return self._run(course, segment, host, tuple(enumerate(onward)))
+        return self._run(course, segment, host, tuple(enumerate(onward)), None)
 
     def _way_on(self, course: _Course, segment: int, stand_in: str, failure: _Failure) -> NextHops:
         """Leads from a stand-in to a segment: round the failure, or else over the failed link."""
         bypass = self._bypass(course, segment, stand_in, failure)
         return bypass or self._bypass(course.unloaded(), segment, stand_in, failure.healed())
 
-    def _tails(self, course: _Course, host: str, failure: _Failure | None) -> NextHopGroups:
+    def _tails(self, course: _Course, host: str, failure: _Failure | None) -> PortGroups:
         """Adds the ways from the last segment to every port: the path's own, or bypasses of a failure."""
-        groups = []
-        for port in self._traffic.endpoints:
-            mbps = course.tail_mbps.get(port)
-            if mbps is not None:
-                next_hops = self._tail(host, port, mbps, failure, course.ecmp_path.tails.get(port))
-            else:
-                # A tail with no demand is the same for every ECMP path.
-                key = host, port, failure
-                next_hops = self._idle_tails.get(key) or self._tail(host, port, 0.0, failure, None)
-                self._idle_tails[key] = next_hops
-            groups.append((port, next_hops))
-        return tuple(groups)
+        idle, own = self._idle_tails[host, failure], dict[int, NextHops]()
+        for port in sorted(idle.lacking.union(course.tail_mbps), key=self._place_of_port.__getitem__):
+            if (mbps := course.tail_mbps.get(port)) is None:
+                idle.next_hops[port] = self._tail(host, port, 0.0, failure, None)
+                idle.lacking.remove(port)
+                continue
+            next_hops = self._tail(host, port, mbps, failure, course.ecmp_path.tails.get(port))
+            if next_hops != idle.next_hops.get(port):
+                own[port] = next_hops
+        if (key := tuple(own.items())) not in idle.groups:
+            ports, tails = self._traffic.endpoints, idle.next_hops | own
+            idle.groups[key] = self._graph.port_groups(
+                tuple(zip(ports, map(tails.__getitem__, ports), strict=True))
+            )
+        return idle.groups[key]
 
     def _tail(
         self, host: str, port: int, mbps: float, failure: _Failure | None, path: Path | None

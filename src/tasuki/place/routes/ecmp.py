@@ -3,8 +3,9 @@
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
-from itertools import pairwise
-from operator import itemgetter
+from functools import cache, partial
+from itertools import pairwise, repeat
+from operator import itemgetter, mul
 from typing import NamedTuple
 
 from tasuki.place.model import Load
@@ -37,7 +38,23 @@ _IDLE_PAIR_MBPS = 1e-6
 _GENEROUS_ATTEMPTS = ((SPARING._replace(fill=COMFORTABLE_FILL), 1.0), (SPARING, 0.5))
 _PLAIN_ATTEMPTS = ((Margin(), 1.0), (Margin(), 0.25), (Margin(), 0.001))
 
-_Hops = Callable[[str, str], int]
+
+class _Hops:
+    """Counts the links between two nodes. Full links have made some ways `longer` than the `fewest`."""
+
+    def __init__(self, fewest: Callable[[str, str], int], racks: Iterable[str]) -> None:
+        self.fewest, self._racks = cache(fewest), tuple(racks)
+        self.longer: dict[Link, int] = {}
+        self._fewest_to_racks = cache(lambda start: tuple(map(partial(self.fewest, start), self._racks)))
+
+    def __call__(self, start: str, goal: str) -> int:
+        return self.longer.get((start, goal)) or self.fewest(start, goal)
+
+    def to_each_port(self, start: str) -> tuple[int, ...]:
+        fewest = self._fewest_to_racks(start)
+        if not self.longer:
+            return fewest
+        return tuple(map(self.longer.get, zip(repeat(start), self._racks), fewest))
 
 
 class _Flaws(NamedTuple):
@@ -67,9 +84,14 @@ class EcmpRouter:
         self._hosts = hosts
         self._first_way = traffic.forks.on_way(0, len(hosts))
         self._max_hops = max_hops or FAR
+        self._machine_change_hops = 1 / (len(hosts) + 2) if self._max_hops != FAR else MACHINE_CHANGE_HOPS
         self._attempts = (
             _PLAIN_ATTEMPTS if finder.entries_are_scarce else _GENEROUS_ATTEMPTS + _PLAIN_ATTEMPTS
         )
+        self._courteous_hops = _Hops(finder.transit.hops, traffic.endpoints.values())
+        self._plain_hops = _Hops(self._view.hops, traffic.endpoints.values())
+        self._reaches_all_racks = cache(self._finds_all_racks)
+        self._tail_costs = cache(self._price_tails)
 
     def lay(self, kept: Iterable[EcmpPath], before: Mapping[int, Load]) -> list[EcmpPath]:
         """Keeps those ECMP paths that are still usable, and lays the rest. A port that is cut off gets none.
@@ -95,8 +117,10 @@ class EcmpRouter:
         if not on_hosts or not all(map(self._finder.is_intact, path.paths())):
             return False
         # In a fabric that has fallen apart, a path in another part may reach more ports.
+        return self._reaches_all_racks(path.hosts()[-1])
+
+    def _finds_all_racks(self, last_host: str) -> bool:
         attached = (name for name in self._traffic.endpoints.values() if self._view.beside(name))
-        last_host = path.hosts()[-1]
         return all(self._view.hops(last_host, name) < FAR for name in attached)
 
     def _load(self, paths: Sequence[EcmpPath]) -> Loads:
@@ -138,13 +162,8 @@ class EcmpRouter:
 
     def _path(self, port: int, share: float, margin: Margin, laid: Load) -> EcmpPath | None:
         """Routes through the nearest copies, and chooses again if full links lengthen a leg."""
-        lengths: dict[Link, int] = {}
-        most_tails = 0
-        fewest = self._finder.transit.hops if margin.spares else self._view.hops
-
-        def hops(start: str, goal: str) -> int:
-            return lengths.get((start, goal)) or fewest(start, goal)
-
+        most_tails, hops = 0, self._courteous_hops if margin.spares else self._plain_hops
+        hops.longer.clear()
         while stops := self._nearest_stops(port, hops):
             tails = self._tails(port, stops[-1])
             if len(tails) < most_tails:
@@ -159,11 +178,11 @@ class EcmpRouter:
                 leg = self._finder.find(
                     *ends,
                     admits=admits,
-                    most_hops=fewest(*ends) + margin.worth_hops,
+                    most_hops=hops.fewest(*ends) + margin.worth_hops,
                     is_courteous=margin.spares,
                 )
                 if leg is None or len(leg) - 1 > hops(*ends):
-                    lengths[ends] = len(leg) - 1 if leg else FAR
+                    hops.longer[ends] = len(leg) - 1 if leg else FAR
                     break
                 add_load(pending, leg, share * mbps)
                 found.append(leg)
@@ -241,26 +260,30 @@ class EcmpRouter:
 
     def _price_of_machines(self, stops: Path) -> float:
         """Prices the changes of machine between these stops, in hops. With `max_hops` it only breaks ties."""
-        hops = MACHINE_CHANGE_HOPS if self._max_hops == FAR else 1 / (len(self._hosts) + 2)
-        return hops * self._view.network.machine_changes(stops)
+        return self._machine_change_hops * self._view.network.machine_changes(stops)
+
+    def _price_tails(self, last_host: str, tail_hops: tuple[int, ...], changes_so_far: int) -> list[float]:
+        """Prices the way on to each port, with all the changes of machine since the packet entered."""
+        changes = self._view.network.machine_changes
+        return [
+            hops + self._machine_change_hops * (changes_so_far + changes((last_host, rack)))
+            for hops, rack in zip(tail_hops, self._traffic.endpoints.values(), strict=True)
+        ]
 
     def _flaws(self, port: int, hops_so_far: int, stops: Path, hops: _Hops) -> _Flaws:
         demands, last_host = self._traffic.mbps[port], stops[-1]
-        unreached: list[float] = []
-        is_too_long = False
-        weights = weighted_hops = 0.0
-        for to_port, endpoint in self._traffic.endpoints.items():
-            tail_hops, mbps = hops(last_host, endpoint), demands.get(to_port, 0.0)
-            is_too_long |= to_port in demands and hops_so_far + tail_hops - 1 > self._max_hops
-            if tail_hops >= FAR:
-                unreached.append(mbps)
-            else:
-                weights += mbps + _IDLE_PAIR_MBPS
-                cost = tail_hops + self._price_of_machines((*stops, endpoint))
-                weighted_hops += (mbps + _IDLE_PAIR_MBPS) * cost
-        return _Flaws(
-            sum(unreached), len(unreached), is_too_long, hops_so_far + weighted_hops / (weights or 1)
-        )
+        racks, tail_hops = self._traffic.endpoints, hops.to_each_port(last_host)
+        is_too_long = any(hops_so_far + hops(last_host, racks[each]) - 1 > self._max_hops for each in demands)
+        costs = self._tail_costs(last_host, tail_hops, self._view.network.machine_changes(stops))
+        by_port = dict.fromkeys(racks, _IDLE_PAIR_MBPS)
+        by_port.update((to_port, mbps + _IDLE_PAIR_MBPS) for to_port, mbps in demands.items())
+        weights, unreached = list(by_port.values()), list[float]()
+        for place, to_port in enumerate(racks) if max(tail_hops) >= FAR else ():
+            if tail_hops[place] >= FAR:
+                weights[place] = 0.0
+                unreached.append(demands.get(to_port, 0.0))
+        mean_hops = hops_so_far + sum(map(mul, weights, costs)) / (sum(weights) or 1)
+        return _Flaws(sum(unreached), len(unreached), is_too_long, mean_hops)
 
 
 def _share_left(paths: Iterable[EcmpPath]) -> float:

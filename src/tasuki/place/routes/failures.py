@@ -47,12 +47,14 @@ def try_failures(
     shifted: dict[tuple[str, int], Loads] = defaultdict(dict)
     on_all_routes: dict[tuple[int, int, int], set[str]] = {}
     backups = []
+    in_full_service = view.network.without(Outage())
     for ecmp_path, next_hops in ecmp_paths:
         for route in ecmp_path.routes():
             mbps = ecmp_path.share * traffic.mbps[route.from_port][route.to_port]
             needed = on_all_routes.setdefault((route.from_port, route.to_port, route.way), set(route.path))
             needed.intersection_update(route.path)
             usual = _on_switches(_visits(graph, next_hops, route, ())) if traffic.passes > 1 else route.path
+            suspects = {*view.network.fabric.risk_groups_of(usual)}
             for dead in dict.fromkeys(usual):
                 backup, arrives = _walk(graph, next_hops, route, (dead,))
                 taken = (
@@ -62,12 +64,13 @@ def try_failures(
                 )
                 add_load(shifted[dead, route.way], usual, -mbps)
                 add_load(shifted[dead, route.way], taken, mbps)
+                if arrives and traffic.passes == 1:
+                    suspects.remove(view.network.fabric.risk_groups[dead][-1])
                 if arrives and dead in needed:
                     needed.intersection_update(backup.path)
                     backups.append(backup)
             racks = traffic.endpoints[route.from_port], traffic.endpoints[route.to_port]
-            suspects = {*view.network.fabric.risk_groups_of(usual), *stopping_registers}
-            for group in _outlasted_by(racks, view, suspects - fatal):
+            for group in _outlasted_by(racks, in_full_service, suspects.union(stopping_registers) - fatal):
                 visits = [] if group in stopping_registers else _visits(graph, next_hops, route, group.nodes)
                 if not any(isinstance(vertex.action, Deliver) for vertex in visits):
                     fatal.add(group)
@@ -86,13 +89,12 @@ def try_failures(
 
 
 def _outlasted_by(
-    racks: Collection[str], view: NetworkView, groups: Iterable[RiskGroup]
+    racks: Collection[str], in_full_service: NetworkView, groups: Iterable[RiskGroup]
 ) -> Iterator[RiskGroup]:
     """Yields the failures that leave each rack alive, and with a switch.
 
     No placement can survive any other failure.
     """
-    in_full_service = view.network.without(Outage())
     for group in groups:
         if not any(rack in group.nodes or in_full_service.beside(rack) <= group.nodes for rack in racks):
             yield group
@@ -100,9 +102,7 @@ def _outlasted_by(
 
 def _visits(graph: RouteGraph, next_hops: NextHops, route: Route, dead: Container[str]) -> list[RouteVertex]:
     """Follows a packet that takes every pass."""
-    return list(
-        graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
-    )
+    return list(graph.walk(next_hops, route.to_port, dead, all_passes=True, way=route.way))
 
 
 def _on_switches(visits: Iterable[RouteVertex]) -> Path:
@@ -111,7 +111,7 @@ def _on_switches(visits: Iterable[RouteVertex]) -> Path:
 
 def _walk(graph: RouteGraph, next_hops: NextHops, route: Route, dead: Container[str]) -> tuple[Route, bool]:
     """Returns the way that a route's packets take while a switch is dead, and whether they arrive."""
-    visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, way=route.way))
+    visits = list(graph.walk(next_hops, route.to_port, dead, way=route.way))
     arrives = bool(visits) and isinstance(visits[-1].action, Deliver)
     on_switches = visits[:-1] if arrives else visits
     path = tuple([vertex.node for vertex in on_switches])

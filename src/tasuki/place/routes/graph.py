@@ -4,8 +4,11 @@ An entry can name only entries that were added before it, so the graph is acycli
 Equal entries are stored once, which is how ECMP paths and backups come to share the ends of their paths.
 """
 
-from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cache
+from itertools import chain
 from typing import NamedTuple
 
 from tasuki.forwarding import TO_STANDBY, Action, Forward, Ingress, NextHop, RouteEntry, Run, Turn
@@ -20,8 +23,18 @@ NextHopGroups = tuple[tuple[int, NextHops], ...]
 _FORWARD = Forward()
 
 
+@dataclass(frozen=True, slots=True, eq=False)
+class PortGroups:
+    """A last segment's group for each port. A graph has one object for all that are equal.
+
+    Each ingress port may need an entry of its own, so work on these groups is done once, and not for each.
+    """
+
+    next_hops: Mapping[int, NextHops]
+
+
 class RouteVertex(NamedTuple):
-    """An entry that names its next hops by their numbers in the graph.
+    """An entry that names its next hops by their numbers in the graph. `groups` leaves out those `to_ports`.
 
     Vertices that differ only in their `lane` are separate entries.
     """
@@ -33,6 +46,10 @@ class RouteVertex(NamedTuple):
     lane: int | None = None
     turn: Turn = ()
     is_passed: bool = False
+    to_ports: PortGroups | None = None
+
+    def all_groups(self) -> NextHopGroups:
+        return (*self.to_ports.next_hops.items(), *self.groups) if self.to_ports else self.groups
 
 
 class RouteGraph:
@@ -42,6 +59,10 @@ class RouteGraph:
         self.vertices: list[RouteVertex] = []
         self.counts: dict[str, int] = defaultdict(int)
         self._numbers: dict[RouteVertex, int] = {}
+        self._port_groups: dict[NextHopGroups, PortGroups] = {}
+
+    def port_groups(self, groups: NextHopGroups) -> PortGroups:
+        return self._port_groups.setdefault(groups, PortGroups(dict(groups)))
 
     def add(
         self,
@@ -52,9 +73,10 @@ class RouteGraph:
         lane: int | None = None,
         turn: Turn = (),
         is_passed: bool = False,
+        to_ports: PortGroups | None = None,
     ) -> int:
         """Returns the number of this vertex, which is added unless the graph has it already."""
-        vertex = RouteVertex(node, action, groups, False, lane, turn, is_passed)
+        vertex = RouteVertex(node, action, groups, False, lane, turn, is_passed, to_ports)
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
             self.vertices.append(vertex)
@@ -87,9 +109,12 @@ class RouteGraph:
         reached = {
             number for number, vertex in enumerate(self.vertices) if isinstance(vertex.action, Ingress)
         }
+        followed: set[PortGroups | None] = set()
         for number in reversed(range(len(self.vertices))):
             if number in reached:
-                groups = self.vertices[number].groups
+                vertex = self.vertices[number]
+                groups = vertex.groups if vertex.to_ports in followed else vertex.all_groups()
+                followed.add(vertex.to_ports)
                 reached.update(hops[0] for group, hops in groups if hops and group != TO_STANDBY)
         return sorted(reached)
 
@@ -115,7 +140,6 @@ class RouteGraph:
         self,
         next_hops: NextHops,
         to_port: int,
-        last_segment: int,
         dead: Container[str],
         *,
         all_passes: bool = False,
@@ -129,9 +153,10 @@ class RouteGraph:
             else:
                 return
             yield vertex
-            if isinstance(vertex.action, Run) and vertex.action.segment == last_segment:
-                groups = dict(vertex.groups)
-                next_hops = groups[PASS_PORT if all_passes and PASS_PORT in groups else to_port]
+            if vertex.to_ports:
+                next_hops = vertex.to_ports.next_hops[to_port]
+                if all_passes:
+                    next_hops = dict(vertex.groups).get(PASS_PORT, next_hops)
             elif way and isinstance(vertex.action, Run):
                 by_port = [hops for group, hops in vertex.groups if group != TO_STANDBY]
                 next_hops = by_port[way % len(by_port)]
@@ -142,23 +167,37 @@ class RouteGraph:
         """Numbers the vertices of each node from 0, and gives each entry the nodes that send to it."""
         hops: list[NextHop] = []
         counts: dict[str, int] = defaultdict(int)
-        sources: list[list[str]] = [[] for _ in self.vertices]
         for vertex in self.vertices:
             hops.append(NextHop(vertex.node, counts[vertex.node]))
             counts[vertex.node] += 1
-            for successor in _successors(vertex.groups):
-                sources[successor].append(vertex.node)
+
+        def named(groups: Iterable[tuple[int, NextHops]]) -> dict[int, tuple[NextHop, ...]]:
+            return {port: tuple([hops[number] for number in next_hops]) for port, next_hops in groups}
+
+        shared = cache(lambda to_ports: named(to_ports.next_hops.items()))
         entries: dict[str, list[RouteEntry]] = defaultdict(list)
-        for vertex, senders in zip(self.vertices, sources, strict=True):
-            groups = {
-                port: tuple([hops[number] for number in next_hops]) for port, next_hops in vertex.groups
-            }
+        for vertex, senders in zip(self.vertices, self._sources(), strict=True):
+            groups = named(vertex.groups)
+            if vertex.to_ports:
+                groups = shared(vertex.to_ports) | groups if groups else shared(vertex.to_ports)
             entry = RouteEntry(
                 vertex.action, groups, tuple(senders), vertex.watched, vertex.turn, vertex.is_passed
             )
             entries[vertex.node].append(entry)
         return {node: tuple(rows) for node, rows in entries.items()}
 
-
-def _successors(groups: NextHopGroups) -> Iterable[int]:
-    return {number for _, next_hops in groups for number in next_hops}
+    def _sources(self) -> list[list[str]]:
+        """Lists, for each vertex, the node of each vertex that can send to it."""
+        sources: list[list[str]] = [[] for _ in self.vertices]
+        sharing = Counter((each.node, each.to_ports) for each in self.vertices if each.to_ports)
+        towards = cache(lambda to_ports: set(chain(*to_ports.next_hops.values())))
+        for node, _, groups, _, _, _, _, to_ports in self.vertices:
+            successors = {number for _, next_hops in groups for number in next_hops}
+            if to_ports:
+                successors = successors.difference(towards(to_ports))
+                senders = [node] * sharing.pop((node, to_ports), 0)
+                for successor in towards(to_ports) if senders else ():
+                    sources[successor] += senders
+            for successor in successors:
+                sources[successor].append(node)
+        return sources

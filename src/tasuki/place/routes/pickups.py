@@ -10,7 +10,7 @@ marks, and its other entries wait for that.
 Packets that must go on waiting are *relocated* off draining switches, which could not empty otherwise.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Run, Turn
 from tasuki.place.model import PickUp
-from tasuki.place.routes.graph import NextHops, RouteGraph
+from tasuki.place.routes.graph import NextHopGroups, NextHops, RouteGraph
 from tasuki.place.routes.paths import Path, Pathfinder
 
 
@@ -34,7 +34,9 @@ def pick_up(
 
     As far as that it has no backups: if it breaks, packets are buffered again.
     """
-    carrying, copier = graph.carrying_vertices(), _Copier(graph, finder, stateful_segments, pickups)
+    copier, carrying = _Copier(graph, finder, stateful_segments, pickups), defaultdict(list)
+    for each in graph.carrying_vertices():
+        carrying[graph.vertices[each].action].append(each)
     for number, pickup in enumerate(pickups, start=1):
         if pickup.goal is None:
             graph.add(pickup.node, pickup.resume)
@@ -42,7 +44,7 @@ def pick_up(
         relocator = _Relocator(graph, finder, draining, pickup.node, -number, pickup.turn)
         next_hops: NextHops | None = None
         goal = Deliver(pickup.goal.port) if isinstance(pickup.goal, Deliver) else pickup.goal
-        goals = [each for each in carrying if graph.vertices[each].action == goal]
+        goals = carrying[goal]
         may_be_passed, keeps_its_turn = bool(goals), False
         if isinstance(pickup.goal, Deliver) and (rack := endpoints[pickup.goal.port]) in finder.view.absent:
             goals = []
@@ -157,15 +159,19 @@ class _Copier:
         return self._copy_of(start, turn)
 
     def _add_copy(self, number: int, turn: Turn) -> None:
-        node, action, groups, *_ = self._graph.vertices[number]
+        node, action, groups, *_, to_ports = self._graph.vertices[number]
         if run := self._stateful_run(number):
             action = replace(run, is_resumed=True)
         if (key := (run or number, turn)) not in self._copies:
-            copied = tuple(
-                (group, (self._copy_of(hops[0], turn), *hops[1:]) if hops and group != TO_STANDBY else hops)
-                for group, hops in groups
-            )
-            self._copies[key] = self._graph.add(node, action, copied, turn=turn)
+            to_ports = to_ports and self._graph.port_groups(self._to_copies(to_ports.next_hops.items(), turn))
+            groups = self._to_copies(groups, turn)
+            self._copies[key] = self._graph.add(node, action, groups, turn=turn, to_ports=to_ports)
+
+    def _to_copies(self, groups: Iterable[tuple[int, NextHops]], turn: Turn) -> NextHopGroups:
+        return tuple(
+            (group, (self._copy_of(hops[0], turn), *hops[1:]) if hops and group != TO_STANDBY else hops)
+            for group, hops in groups
+        )
 
     def _copy_of(self, number: int, turn: Turn) -> int:
         return self._copies.get((self._stateful_run(number) or number, turn), number)
@@ -180,7 +186,7 @@ class _Copier:
         ahead = [start]
         while ahead:
             if (number := ahead.pop()) not in onward:
-                groups = self._graph.vertices[number].groups
+                groups = self._graph.vertices[number].all_groups()
                 onward[number] = [hops[0] for group, hops in groups if hops and group != TO_STANDBY]
                 ahead += onward[number]
         return onward

@@ -1,6 +1,7 @@
 """Says what is wrong with a routing: pairs with no way, and links with too much."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cache, partial
 
 from tasuki.fabric import Port, Reason
 from tasuki.place.model import SINGLE_FAILURE, TOLERANCE_MBPS, Chain, Load, Occupancy
@@ -17,20 +18,26 @@ def stranded_pairs(
     ecmp_paths: Mapping[int, Sequence[EcmpPath]],
 ) -> Iterator[Reason]:
     """Yields a reason for each pair of ports between which some packets have no path."""
-    for source in chain.service.ports:
-        last_hosts = {ecmp_path.legs[-1][-1] for ecmp_path in ecmp_paths[source.port]}
-        for target in chain.service.ports:
-            if not last_hosts or any(view.hops(host, target.endpoint) >= FAR for host in last_hosts):
-                why = _why_stranded(view, hosts, source.endpoint, target.endpoint)
-                yield _no_path(chain, source, target, why)
+    ports, why = chain.service.ports, cache(partial(_why_stranded, view, hosts))
+
+    @cache
+    def out_of_reach(last_hosts: frozenset[str]) -> list[Port]:
+        return [port for port in ports if any(view.hops(host, port.endpoint) >= FAR for host in last_hosts)]
+
+    for source in ports:
+        last_hosts = frozenset(ecmp_path.legs[-1][-1] for ecmp_path in ecmp_paths[source.port])
+        for target in out_of_reach(last_hosts) if last_hosts else ports:
+            yield _no_path(chain, source, target, why(source.endpoint, target.endpoint))
 
 
 def pairs_without_an_endpoint(chain: Chain, down: frozenset[str]) -> Iterator[Reason]:
     """Yields a reason for each pair of ports of which either is at one of these endpoints."""
-    for source in chain.service.ports:
-        for target in chain.service.ports:
-            if lacking := down.intersection((source.endpoint, target.endpoint)):
-                yield _no_path(chain, source, target, f"endpoint {min(lacking)} is down")
+    ports = chain.service.ports
+    lacking = [port for port in ports if port.endpoint in down]
+    for source in ports:
+        for target in ports if source.endpoint in down else lacking:
+            rack = min(down.intersection((source.endpoint, target.endpoint)))
+            yield _no_path(chain, source, target, f"endpoint {rack} is down")
 
 
 def _no_path(chain: Chain, source: Port, target: Port, why: str) -> Reason:

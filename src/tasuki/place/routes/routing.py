@@ -342,10 +342,9 @@ class _Draft:
     ) -> Routing:
         """Turns what has been laid into entries, and lists its flaws."""
         graph = RouteGraph()
-        ecmp_paths = {
-            port: [ecmp_path for ecmp_path in self.ecmp_paths if ecmp_path.port == port]
-            for port in self._traffic.endpoints
-        }
+        ecmp_paths: dict[int, list[EcmpPath]] = {port: [] for port in self._traffic.endpoints}
+        for ecmp_path in self.ecmp_paths:
+            ecmp_paths[ecmp_path.port].append(ecmp_path)
         failures = Failures({}, {}, (), frozenset())
         # Streams go first, so that bypasses can tell which switches have no entry left.
         for segment, hosts, found in zip(self._chain.segments, self._hosts, self._replications, strict=True):
@@ -425,10 +424,11 @@ class _Draft:
             graph, self._finder, ledger, self._traffic, self._hosts, closed, self._chain.stateful_segments
         )
         entrances: list[tuple[EcmpPath, NextHops]] = []
+        ways_back: dict[int, list[Path | None]] = {port: [] for port in ecmp_paths}
+        for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):
+            ways_back[ecmp_path.port].append(way_back)
         for port, own in ecmp_paths.items():
-            pairs = zip(self.ecmp_paths, self._ways_back, strict=True)
-            ways_back = [way_back for ecmp_path, way_back in pairs if ecmp_path.port == port]
-            entrances += zip(own, protector.add_port(port, own, ways_back), strict=True)
+            entrances += zip(own, protector.add_port(port, own, ways_back[port]), strict=True)
         fabric = self._view.network.fabric
         stopping = {group for found in self._replications if found for group in found.exposure(fabric).stop}
         writes = (
