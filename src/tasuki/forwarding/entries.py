@@ -9,6 +9,7 @@ import msgspec
 
 from tasuki.fabric.cost import array_blocks
 from tasuki.forwarding.pages import DeclaredShape
+from tasuki.p4 import PASS_PORT
 
 TO_STANDBY = 0xFFFF
 """The next-hop group by which an owner's `Run` passes packets on, unrun, while its standby runs them."""
@@ -174,6 +175,8 @@ def ordered_groups(
     entries: Mapping[str, Sequence[RouteEntry]],
     stateful_segments: Container[int],
     waiting: Iterable[tuple[NextHop, int]] = (),
+    *,
+    last_segment: int | None = None,
 ) -> dict[str, dict[int, tuple[int, ...]]]:
     """Finds, by node and entry, the groups from which packets come to a `Run` of one of these segments.
 
@@ -186,8 +189,10 @@ def ordered_groups(
         for index, entry in enumerate(of_node):
             if isinstance(entry.action, Run) and entry.action.segment in stateful_segments:
                 ahead.append(NextHop(node, index))
-            for group, hops in entry.groups.items():
-                for hop in hops if group != TO_STANDBY else ():
+            # No `Run` lies behind a group to a port, of which there may be one for each pair of ports.
+            is_last = isinstance(entry.action, Run) and entry.action.segment == last_segment
+            for group in entry.groups.keys() & {PASS_PORT} if is_last else entry.groups:
+                for hop in entry.groups[group] if group != TO_STANDBY else ():
                     groups_before[hop].append((NextHop(node, index), group))
     found: dict[str, dict[int, tuple[int, ...]]] = {node: {} for node in entries}
     for at, group in waiting:

@@ -39,7 +39,7 @@ from tasuki.place.network import FAR, Network
 from tasuki.place.placing import likely_copies, place, thorough_ms
 from tasuki.place.redundancy import only_copies
 from tasuki.place.routes import route
-from tasuki.place.routes.reasons import pairs_without_an_endpoint
+from tasuki.place.routes.reasons import pairs_without_an_endpoint, subjects_without_an_endpoint
 from tasuki.place.routes.sram import SpareSram, SramLedger
 
 __all__ = [
@@ -88,5 +88,6 @@ __all__ = [
     "route",
     "single_failures",
     "spread",
+    "subjects_without_an_endpoint",
     "thorough_ms",
 ]

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from itertools import pairwise
 from typing import TypeVar
 
@@ -19,6 +19,7 @@ from tasuki.fabric import (
 from tasuki.forwarding import Deliver, Import, Purpose, Register, Resume, RouteEntry, Run, Turn
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
+from tasuki.place.folding import Folds, fold, unfold
 from tasuki.shards import Forks
 from tasuki.split.result import Split
 from tasuki.values.digests import digest
@@ -453,6 +454,21 @@ class Routing:
     """By segment that has no arbiter, the switches that were too full to keep its cells."""
     awaited_standbys: tuple[str, ...] = ()
     """The nodes out of reach for which a register has no owner, since no other could be its standby."""
+    folds: Mapping[str, Folds] = field(default_factory=dict)
+    """What `folded` has left out of the `entries`. Decoding puts it back at once, so this is empty."""
+
+    def __post_init__(self) -> None:
+        if self.folds:
+            object.__setattr__(self, "entries", unfold(self.entries, self.folds))
+            object.__setattr__(self, "folds", {})
+
+    def folded(self) -> dict[str, object]:
+        """Return its fields in a form that is short to encode, and that decodes as an equal `Routing`."""
+        entries, folds = fold(self.entries)
+        return {each.name: getattr(self, each.name) for each in fields(self)} | {
+            "entries": entries,
+            "folds": folds,
+        }
 
     @property
     def beside_pipelines(self) -> set[str]:

@@ -57,7 +57,7 @@ _encode = msgspec.msgpack.Encoder(enc_hook=lambda mapping: dict(mapping.items())
 def encoding_of(record: object) -> bytes:
     """Return a large record in MessagePack. The record must be immutable."""
     if id(record) not in _encodings:
-        _remember(record, _encode(record))
+        _remember(record, _encode(record.folded() if isinstance(record, Routing) else record))
     return _encodings[id(record)]
 
 

@@ -32,12 +32,20 @@ def stranded_pairs(
 
 def pairs_without_an_endpoint(chain: Chain, down: frozenset[str]) -> Iterator[Reason]:
     """Yields a reason for each pair of ports of which either is at one of these endpoints."""
-    ports = chain.service.ports
-    lacking = [port for port in ports if port.endpoint in down]
-    for source in ports:
-        for target in ports if source.endpoint in down else lacking:
-            rack = min(down.intersection((source.endpoint, target.endpoint)))
-            yield _no_path(chain, source, target, f"endpoint {rack} is down")
+    for source, target in _pairs_at(chain.service.ports, down):
+        rack = min(down.intersection((source.endpoint, target.endpoint)))
+        yield _no_path(chain, source, target, f"endpoint {rack} is down")
+
+
+def subjects_without_an_endpoint(chain: Chain, down: frozenset[str]) -> set[tuple[str, ...]]:
+    """Returns the subjects of `pairs_without_an_endpoint`, in a fraction of its time."""
+    pairs = _pairs_at(chain.service.ports, down)
+    return {(subject_of_pair(chain, source.port, target.port),) for source, target in pairs}
+
+
+def _pairs_at(ports: Sequence[Port], racks: frozenset[str]) -> Iterator[tuple[Port, Port]]:
+    there = [port for port in ports if port.endpoint in racks]
+    return ((source, target) for source in ports for target in (ports if source.endpoint in racks else there))
 
 
 def _no_path(chain: Chain, source: Port, target: Port, why: str) -> Reason:

@@ -17,8 +17,8 @@ from tasuki.place import (
     Route,
     Routing,
     SidePaths,
-    pairs_without_an_endpoint,
     single_failures,
+    subjects_without_an_endpoint,
 )
 from tasuki.rollout.model.guards import GuardRecord
 from tasuki.rollout.model.run_states import RunState
@@ -257,7 +257,7 @@ class Release:
         """Return routes in which the flows of these racks do not count as stranded."""
         if not (racks and routing.stranded):
             return routing
-        excused = {reason.subjects for reason in pairs_without_an_endpoint(self.chain, racks)}
+        excused = subjects_without_an_endpoint(self.chain, racks)
         return replace(
             routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused)
         )

@@ -257,11 +257,9 @@ def _with_saved_cells(state: State, generation: Generation, node: str, share: No
 def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:
     """Return one node's part of a generation, with the parts of the invited endpoints beside it."""
     entries, chain = generation.routing.entries[node], release.chain
-    peers: set[str] = set()
-    bindings = {}
+    groups = set[tuple[NextHop, ...]]().union(*[entry.groups.values() for entry in entries])
+    peers, bindings = {hop.node for hops in groups for hop in hops}, {}
     for entry in entries:
-        for hops in entry.groups.values():
-            peers.update(hop.node for hop in hops)
         if isinstance(entry.action, Run):
             index = entry.action.segment
             segment = chain.segments[index]
@@ -370,7 +368,9 @@ def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[
         for wait in (*generation.waits, *generation.silent_waits)
         if has_register_ahead(release, wait.goal)
     ]
-    return ordered_groups(generation.routing.entries, stateful, waiting)
+    return ordered_groups(
+        generation.routing.entries, stateful, waiting, last_segment=len(release.chain.segments) - 1
+    )
 
 
 def _copying_steps(chain: Chain) -> int:

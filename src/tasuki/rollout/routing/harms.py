@@ -8,6 +8,7 @@ from tasuki.place import (
     Routing,
     is_overloaded,
     pairs_without_an_endpoint,
+    subjects_without_an_endpoint,
 )
 from tasuki.rollout.counts.losses import is_hit
 from tasuki.rollout.model.deployment_records import Release
@@ -153,7 +154,8 @@ def new_pairs_at_lost_racks(
         for rack in _racks_of(coming) & neighbours.keys()
         if is_lost(rack) or all(map(is_lost, set(neighbours[rack]) - granted or (rack,)))
     )
-    return pairs_at(coming, frozenset(lost)) - (pairs_at(serving, _racks_of(serving)) if serving else set())
+    pairs = pairs_at(coming, frozenset(lost))
+    return pairs - pairs_at(serving, _racks_of(serving)) if pairs and serving else pairs
 
 
 def _may_renumber_a_port(serving: Release, coming: Release) -> bool:
@@ -172,7 +174,7 @@ def _racks_of(release: Release) -> frozenset[str]:
 
 def pairs_at(release: Release, racks: frozenset[str]) -> set[tuple[str, ...]]:
     """Return the pairs of ports with an end at one of these racks, as the subjects of their reasons."""
-    return {reason.subjects for reason in pairs_without_an_endpoint(release.chain, racks)}
+    return subjects_without_an_endpoint(release.chain, racks)
 
 
 def _has_dead_links(situation: Situation, current: Generation) -> bool:
