@@ -136,6 +136,7 @@ async def open_fork_servers(state: StateFolder, inherited: Sequence[Pipes]) -> A
             sys.executable,
             "-P",
             "-m",
+            "tasuki.system.shared_heap",
             "tasuki.cluster.processes.fork_server",
             state.path,
             *(["--warm"] if inherited else []),

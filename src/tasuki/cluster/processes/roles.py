@@ -7,6 +7,7 @@ that the nodes carry none of their imports.
 import sys
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.fabric import load_fabric
+from tasuki.system import shared_heap
 from tasuki.system.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -49,6 +51,8 @@ class NodeRunner:
             run = partial(switch if name in fabric.switches else run_endpoint, loader=service.loader)
             self._runs[name] = partial(run, name, fabric, directory, exact_timing=blueprint.exact_timing)
         self._read_at_ns = written_at_ns
+        with suppress(OSError):  # Nodes then only take more memory.
+            shared_heap.seal()
 
     def run(self, name: str, boot: str) -> None:
         configure_logging(name, may_wait=False)

@@ -35,6 +35,7 @@ from tasuki.emulator.device.routes import (
     returnable,
     routes_after,
 )
+from tasuki.emulator.device.sharing import PageSharing
 from tasuki.emulator.device.tables import DeviceTables, FittingPipeline, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import OneAtATime, in_worker
 from tasuki.emulator.engine import set_clock_origin
@@ -119,6 +120,7 @@ class Device:
         self._outage: asyncio.Task[None] | None = None
         self._compiling: asyncio.Task[DeviceTables] | None = None
         self._prepared_banks = PreparedBanks()
+        self._page_sharing = PageSharing()
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
@@ -315,6 +317,7 @@ class Device:
             self.counts.forget_inherited()
             self._left_queues.remove()
             self._revision, self._rejected = change.revision, None
+            self._page_sharing.note_change()
             if change.add_banks or change.remove_banks:
                 shrink_soon()
             if change.is_urgent or change.sweeps:  # Only the revision shows that a sweep is done.
@@ -403,6 +406,7 @@ class Device:
                 pending.cancel()
         self._digests.close()
         self._link_rates.close()
+        self._page_sharing.close()
         self.node.cpu_ports.discard_log()
         self.node.close()
 
