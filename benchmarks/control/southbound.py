@@ -144,9 +144,9 @@ def main() -> None:
     fabric = load_fabric(Path(sys.argv[1]).read_bytes())
     directory = directory_for(fabric)
     roles = dict.fromkeys(fabric.switches, run_switch) | dict.fromkeys(fabric.endpoints, run_endpoint)
-    roles |= dict.fromkeys(directory.controllers, run_controller)
     fork = multiprocessing.get_context("fork").Process
     processes = {name: fork(target=run, args=(name, fabric, directory)) for name, run in roles.items()}
+    processes |= {name: fork(target=run_controller, args=(name, directory)) for name in directory.controllers}
     _ = fabric.capacity_mbps  # cached here, so that the children share it
     gc.freeze()
     try:

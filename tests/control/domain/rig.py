@@ -161,10 +161,12 @@ class Rig:
             self.kill(name)
 
     def start(self, name):
-        run = (
-            run_controller if name in CONTROLLERS else run_switch if name in FABRIC.switches else run_endpoint
-        )
-        self._processes[name] = _FORKS.Process(target=run, args=(name, FABRIC, self.directory), daemon=True)
+        if name in CONTROLLERS:
+            run, arguments = run_controller, (name, self.directory)
+        else:
+            run = run_switch if name in FABRIC.switches else run_endpoint
+            arguments = (name, FABRIC, self.directory)
+        self._processes[name] = _FORKS.Process(target=run, args=arguments, daemon=True)
         self._processes[name].start()
 
     def kill(self, name):

@@ -66,11 +66,12 @@ def control_command(state: StateFolder, name: str) -> tuple[str, ...]:
 def _run_control(state: StateFolder, name: str) -> None:
     configure_logging(name)
     blueprint = Blueprint.read(state.blueprint_file)
-    fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(state)
+    directory = blueprint.directory(state)
     if blueprint.processes[name].role is Role.CONTROLLER:
+        del blueprint  # It has the whole fabric, which would be a third of each controller's memory.
         from tasuki.control.domain import run_controller
 
-        run_controller(name, fabric, directory)
+        run_controller(name, directory)
     else:
         from tasuki.control.orchestrator import run_orchestrator
         from tasuki.control.settings import OrchestratorSettings
@@ -78,7 +79,7 @@ def _run_control(state: StateFolder, name: str) -> None:
 
         settings = OrchestratorSettings(
             name=name,
-            fabric=fabric,
+            fabric=load_fabric(blueprint.fabric),
             directory=directory,
             store_url=blueprint.store_url(state),
             claim_on_store=blueprint.claim_on_store,

@@ -17,7 +17,7 @@ from tasuki.control.domain.driver import Driver, Surroundings
 from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.control.domain.spares import SpareChannels
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.fabric import Cabling, Fabric
+from tasuki.fabric import Cabling
 from tasuki.wire.channel import Channel, accept
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener, tcp_listener
@@ -37,9 +37,9 @@ _LeaderChannel = Channel[FromLeader, FromController]
 log = structlog.get_logger()
 
 
-def run_controller(name: str, fabric: Fabric, directory: Directory) -> None:
+def run_controller(name: str, directory: Directory) -> None:
     """The whole life of a controller's process."""
-    log.info("controller starting", fabric=fabric.name, address=str(directory.controllers[name]))
+    log.info("controller starting", address=str(directory.controllers[name]))
     gc.freeze()  # Collections took a third of its time as it dialled its nodes for a new leader.
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     uvloop.run(serve_controller(name, directory))

@@ -1,0 +1,27 @@
+"""How often a node that keeps changing shares its pages again."""
+
+from itertools import pairwise
+
+from tasuki.emulator.device.sharing import GAP_WHEN_SCARCE_S, LONGEST_GAP_S, SharingGaps
+from tasuki.system.memory import share_in_use
+
+
+def turns_in_an_hour(*, is_scarce: bool) -> list[int]:
+    gaps = SharingGaps()
+    return [now_s for now_s in range(3600) if gaps.take_turn(now_s, lambda: is_scarce)]
+
+
+def test_it_shares_at_once_and_then_ever_more_rarely():
+    turns_s = turns_in_an_hour(is_scarce=False)
+    gaps_s = [later - earlier for earlier, later in pairwise(turns_s)]
+    assert turns_s[0] == 0
+    assert gaps_s == sorted(gaps_s)
+    assert gaps_s[0] < gaps_s[-1] == LONGEST_GAP_S
+
+
+def test_it_stays_frequent_while_memory_is_scarce():
+    assert {b - a for a, b in pairwise(turns_in_an_hour(is_scarce=True))} == {GAP_WHEN_SCARCE_S}
+
+
+def test_some_of_this_machines_memory_is_in_use():
+    assert 0 < share_in_use() < 1
