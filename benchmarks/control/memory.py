@@ -114,7 +114,11 @@ def drain(cluster: RunningCluster, exercise: Exercise, case: Path) -> str:
 
 def run(options: argparse.Namespace, scratch: Path) -> bool:
     workload, fabric = prepare(options.workload, scratch, seed=options.seed, edits=options.edits)
-    state, watch, started_s = options.state or scratch / "state", Watch(options.least_free_gb), time.monotonic()
+    state, watch, started_s = (
+        options.state or scratch / "state",
+        Watch(options.least_free_gb),
+        time.monotonic(),
+    )
     orchestrators = 3 if options.store == "etcd" else 1
     with (
         running_cluster(fabric, state, store=options.store, orchestrators=orchestrators) as cluster,
