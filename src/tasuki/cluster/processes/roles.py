@@ -7,6 +7,7 @@ that the nodes carry none of their imports.
 import sys
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.fabric import load_fabric
+from tasuki.system import shared_heap
 from tasuki.system.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -49,6 +51,8 @@ class NodeRunner:
             run = partial(switch if name in fabric.switches else run_endpoint, loader=service.loader)
             self._runs[name] = partial(run, name, fabric, directory, exact_timing=blueprint.exact_timing)
         self._read_at_ns = written_at_ns
+        with suppress(OSError):  # Nodes then only take more memory.
+            shared_heap.seal()
 
     def run(self, name: str, boot: str) -> None:
         configure_logging(name, may_wait=False)
@@ -62,11 +66,12 @@ def control_command(state: StateFolder, name: str) -> tuple[str, ...]:
 def _run_control(state: StateFolder, name: str) -> None:
     configure_logging(name)
     blueprint = Blueprint.read(state.blueprint_file)
-    fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(state)
+    directory = blueprint.directory(state)
     if blueprint.processes[name].role is Role.CONTROLLER:
+        del blueprint  # It has the whole fabric, which would be a third of each controller's memory.
         from tasuki.control.domain import run_controller
 
-        run_controller(name, fabric, directory)
+        run_controller(name, directory)
     else:
         from tasuki.control.orchestrator import run_orchestrator
         from tasuki.control.settings import OrchestratorSettings
@@ -74,7 +79,7 @@ def _run_control(state: StateFolder, name: str) -> None:
 
         settings = OrchestratorSettings(
             name=name,
-            fabric=fabric,
+            fabric=load_fabric(blueprint.fabric),
             directory=directory,
             store_url=blueprint.store_url(state),
             claim_on_store=blueprint.claim_on_store,
