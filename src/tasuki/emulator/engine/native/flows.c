@@ -4,21 +4,30 @@
 enum { IPV4 = 0x0800, IPV6 = 0x86DD, VLAN = 0x8100, OUTER_VLAN = 0x88A8, MOST_VLANS = 2 };
 enum { TCP = 6, UDP = 17, SCTP = 132 };
 
-static u32 crc_table[256];
+/* For each byte, its remainder when none to three bytes follow it. So four bytes take one step. */
+static u32 crc_tables[4][256];
 
-__attribute__((constructor)) static void fill_crc_table(void) {
+__attribute__((constructor)) static void fill_crc_tables(void) {
     for (u32 byte = 0; byte < 256; byte++) {
         u32 remainder = byte;
-        for (int bit = 0; bit < 8; bit++)
-            remainder = remainder >> 1 ^ (remainder & 1 ? 0xEDB88320 : 0);
-        crc_table[byte] = remainder;
+        for (int following = 0; following < 4; following++) {
+            for (int bit = 0; bit < 8; bit++)
+                remainder = remainder >> 1 ^ (remainder & 1 ? 0xEDB88320 : 0);
+            crc_tables[following][byte] = remainder;
+        }
     }
 }
 
 static u32 crc32(u32 crc, Frame input) {
     crc = ~crc;
-    for (size_t i = 0; i < input.length; i++)
-        crc = crc_table[(u8)(crc ^ input.bytes[i])] ^ crc >> 8;
+    size_t i = 0;
+    for (u32 word; i + sizeof word <= input.length; i += sizeof word) {
+        memcpy(&word, input.bytes + i, sizeof word);
+        word = le32toh(word) ^ crc;
+        crc = crc_tables[3][(u8)word] ^ crc_tables[2][(u8)(word >> 8)] ^ crc_tables[1][(u8)(word >> 16)] ^ crc_tables[0][word >> 24];
+    }
+    for (; i < input.length; i++)
+        crc = crc_tables[0][(u8)(crc ^ input.bytes[i])] ^ crc >> 8;
     return ~crc;
 }
 

@@ -68,11 +68,9 @@ static inline Frame consume(Output output) {
     return held;
 }
 
-static inline u64 crc(Frame input, u64 state, Slot *slots, u16 table) {
-    for (size_t i = 0; i < input.length; i++) {
-        u8 entry = state ^ input.bytes[i];
-        state = slots[(u16)(table + entry / LANES)][entry % LANES] ^ state >> 8;
-    }
+static inline u64 crc(Frame input, u64 state, const u64 *table) {
+    for (size_t i = 0; i < input.length; i++)
+        state = table[(u8)(state ^ input.bytes[i])] ^ state >> 8;
     return state;
 }
 
@@ -150,6 +148,29 @@ static bool escape(Machine *self, u16 number, Frame input, u64 *result) {
 #define EACH(effect) LANES_IN(lanes) effect; break
 #define TRY(succeeds) EACH(if (!(succeeds)) run->faults |= 1u << lane)
 
+/* Each byte of a CRC waits for the byte before it, so several lanes take their bytes in turn. */
+static inline void crc_in_lanes(Run *run, Instruction in, u32 lanes) {
+    enum { AT_ONCE = 4, TABLE_SLOTS = 256 / LANES };
+    Slot *slots = run->slots;
+    const u64 *table = (const u64 *)(slots + Py_MIN(in.b, SLOT_COUNT - TABLE_SLOTS));
+    while (__builtin_popcount(lanes) >= AT_ONCE) {
+        u32 chosen[AT_ONCE];
+        u64 states[AT_ONCE], shortest = UINT64_MAX;
+        Frame inputs[AT_ONCE];
+        for (u32 i = 0; i < AT_ONCE; i++, lanes &= lanes - 1) {
+            const u32 lane = chosen[i] = __builtin_ctz(lanes);
+            inputs[i] = consume(OUTPUT), states[i] = A;
+            shortest = Py_MIN(shortest, inputs[i].length);
+        }
+        for (size_t at = 0; at < shortest; at++)
+            for (u32 i = 0; i < AT_ONCE; i++)
+                states[i] = table[(u8)(states[i] ^ inputs[i].bytes[at])] ^ states[i] >> 8;
+        for (u32 i = 0; i < AT_ONCE; i++)
+            slots[in.d][chosen[i]] = crc((Frame){inputs[i].bytes + shortest, inputs[i].length - shortest}, states[i], table);
+    }
+    LANES_IN(lanes) D = crc(consume(OUTPUT), A, table);
+}
+
 WITH_WIDEST_VECTORS void operate(Run *run, Instruction in, u32 lanes) {
     Machine *self = run->machine;
     Slot *slots = run->slots;
@@ -168,7 +189,7 @@ WITH_WIDEST_VECTORS void operate(Run *run, Instruction in, u32 lanes) {
     case PUT:          TRY(put_slots(OUTPUT, slots, in.a, lane, B));
     case PUT_SLICE:    TRY(put(OUTPUT, A << shift, 64 - in.spare_bits % 64));
     case PUT_PAYLOAD:  TRY(put_payload(OUTPUT, FRAME, slots[SLOT_CURSOR][lane] / 8, B));
-    case CRC:          EACH(D = crc(consume(OUTPUT), A, slots, in.b));
+    case CRC:          crc_in_lanes(run, in, lanes); break;
     case SUM16:        EACH(D = sum16(consume(OUTPUT)));
     case XOR32:        EACH(D = xor32(consume(OUTPUT)));
     case IDENTITY:     EACH(D = identity(consume(OUTPUT)));
