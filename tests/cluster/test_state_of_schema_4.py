@@ -49,8 +49,7 @@ def expect_the_language_to_be_followed(rig: Rig) -> None:
     """With no edit: the version is only split again."""
     client = rig.client
     eventually(lambda: takes_rows_for_its_initial_entries(client))
-    shown = client.deployment("language")
-    assert (shown.version, [each.subjects for each in shown.warnings]) == (1, [("machine local",)])
+    assert (client.deployment("language").version, client.deployment("language").warnings) == (1, ())
     assert len(client.entries("language", table="ingress.kinds").table_entries) == 3
     prefixes = client.counters("language").arrays.get("ingress.prefix_hits", ())
     before = sum(cell.packets for cell in prefixes), client.deployment("language").delivered

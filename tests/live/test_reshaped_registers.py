@@ -124,9 +124,7 @@ def test_what_an_edit_loses_is_named_before_and_after_and_the_rest_is_cast(tenan
     assert [(each.code, each.subjects) for each in planned] == named
     for _ in range(2):
         assert client.apply("app", narrower, idempotency_key="narrower").warnings == planned
-    *lost, of_the_only_machine = client.wait_until_live("app", 2).warnings
-    assert tuple(lost) == planned
-    assert of_the_only_machine.code == "single_failure" and "loses power" in of_the_only_machine.message
+    assert client.wait_until_live("app", 2).warnings == planned
     assert tenant.register.cells == {0: 0xFF}
     assert not tenant.deploy(16, 8).warnings
     assert tenant.register.cells == {0: 0xFF}

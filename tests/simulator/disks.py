@@ -1,5 +1,6 @@
 """A simulated node's log of registers. The machine's part in writing and recovering it is the real one."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -18,9 +19,18 @@ class Disk:
     is_failing: bool = False
     on_mending: list[Callable[[], None]] = field(default_factory=list)
     callbacks: list[Callable[[], None]] = field(default_factory=list)
-    ring = None
+    end: int = 0
+    _open_up_to: float = 0
+    ring = signals = None
+
+    def holds_up(self, position: int, /) -> bool:
+        return self.is_slow and not self.is_failing and position > self._open_up_to
+
+    def note_stall(self) -> None:
+        self._open_up_to = math.inf
 
     def append(self, record: Record, /) -> None:
+        self.end += 1
         self.records.append(record)
 
     def after_sync(self, callback: Callable[[], None], /) -> None:
@@ -37,6 +47,7 @@ class Disk:
 
     def sync(self) -> None:
         callbacks, self.callbacks, self.synced = self.callbacks, [], len(self.records)
+        self._open_up_to = self.end
         for callback in callbacks:
             callback()
 

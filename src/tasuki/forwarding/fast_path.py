@@ -52,6 +52,27 @@ class AwaitedExport(NamedTuple):
         return sum(len(each.cells) for each in self.updates)
 
 
+class SyncingLot(NamedTuple):
+    """Packets that have had their receipt `ticks` ago, and wait until the log is synced up to `position`."""
+
+    records: bytes
+    origins: bytes
+    position: int
+    ticks: int
+    digests_made: Sequence[int] = ()
+
+
+class SyncSignals(NamedTuple):
+    """`position` is one word: how far a log is synced. The other two are event descriptors.
+
+    A fast path signals `wanted` when it needs a sync, and `published` tells it that the word has been set.
+    """
+
+    position: memoryview
+    wanted: int
+    published: int
+
+
 @dataclass(frozen=True, slots=True)
 class SteadyHolder:
     """A holder or an arbiter. `records` and `origins` are the packets that await its next export.
@@ -62,6 +83,7 @@ class SteadyHolder:
     Each export goes to the `log_ring`, if there is one, before its receipt is sent or acted on.
     A holder with no `way` is lone, and takes the logging of an export for its receipt.
     `exports` are its last ones, and await their receipts. Receipts have lately taken `lag_ticks`.
+    The `syncing` lots come before them. With no `log_syncs`, no lot waits for the disk.
     """
 
     number: int
@@ -79,12 +101,14 @@ class SteadyHolder:
     log_ring: Any = None
     exports: Sequence[AwaitedExport] = ()
     lag_ticks: int = 0
+    log_syncs: SyncSignals | None = None
+    syncing: Sequence[SyncingLot] = ()
 
 
 class Reclaimed(NamedTuple):
     """`serial` is that of the last export that was made or applied. Packets may have run since: `has_run`.
 
-    `receipted_digests` is the `digests_made` of the last export that has had its receipt, if any has.
+    `receipted_digests` is the `digests_made` of the last lot that has been let out, if any has.
     """
 
     serial: int
@@ -93,13 +117,14 @@ class Reclaimed(NamedTuple):
     lag_ticks: int
     bytes_per_s: float
     receipted_digests: Sequence[int]
+    syncing: Sequence[SyncingLot] = ()
 
 
 class FastPath(Protocol):
     """A datapath that serves steady holders and relays.
 
     It gives the machine each `CellWrites` or `CellsReceipt` that it cannot serve, and hands back a holder
-    whose receipts are overdue or whose link is congested.
+    whose receipts or syncs are overdue, or whose link is congested.
     """
 
     def add_relay(self, generation: int, goes_back: bool, source: StreamEdge, onward: StreamEdge, /) -> None:

@@ -45,9 +45,10 @@ def moved(generation, owner, standby, earlier):
 class History(WiredScene):
     """`confirmed` has the values of a controller's cell that it was told are safe."""
 
-    def __init__(self, seed, pacing):
-        super().__init__(stateful(1, "b", between="a"), seed, laziness=seed % 3 * 0.45, pacing=pacing)
+    def __init__(self, seed, pacing, logs=None):
         self.confirmed, self.holders = [], "bd"
+        routes = stateful(1, "b", between="a")
+        super().__init__(routes, seed, laziness=seed % 3 * 0.45, pacing=pacing, logs=logs)
 
     def edit(self):
         number = self.committed[-1] + 1

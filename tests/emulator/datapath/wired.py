@@ -25,7 +25,7 @@ from tests.forwarding.test_machine import Scene
 from tests.support.graphs import VNI
 
 FLOWS = 4
-UNTIMED = Pacing(tick_s=1e6, least_rest_s=0, longest_rest_s=0)
+UNTIMED = Pacing(tick_s=1e6, least_rest_s=0, longest_rest_s=0, sync_rest_s=0)
 ALWAYS_TICKING = UNTIMED._replace(tick_s=0)
 _NUMBERED = struct.Struct("!IIIII")
 _NONBLOCKING_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
@@ -38,7 +38,7 @@ class WiredScene(Scene):
     """
 
     def __init__(self, first, seed=0, *, laziness=0.0, has_digests=False, pacing=UNTIMED, logs=None):
-        self._logs = logs or {}
+        self.logs = logs or {}
         self._pacing, self.rings = pacing, defaultdict(list)
         self.datapaths, self.links, self.heard = {}, {}, Counter()
         self._far_ends, self._laziness, self._has_digests = {}, laziness, has_digests
@@ -181,7 +181,7 @@ class WiredScene(Scene):
             digests=lambda _: self.rings[name],
             fast_path=self._pacing and NativeFastPath(datapath, self._pacing),
             outboxes=NativeOutboxes(datapath),
-            log=self._logs.get(name, NO_LOG),
+            log=self.logs.get(name, NO_LOG),
         )
         new_link = functools.partial(
             NodeLink, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1)

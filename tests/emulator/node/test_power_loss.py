@@ -1,19 +1,20 @@
 """Both holders of a register lose power together, as on a cluster's only machine."""
 
 import os
+import threading
 
 from tasuki.emulator.node.register_log import core, files
+from tasuki.forwarding.machine.registers import gates
 from tests.emulator.node.test_register_log import HOLDERS, after_a_crash, counted, counting  # noqa: F401
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
-@known_issue("Packets do not wait for the disk, or a stalled disk would stop them.")
 async def test_a_write_that_a_packet_has_shown_outlasts_the_power(counting, monkeypatch, tmp_path):  # noqa: F811
     def fdatasync(descriptor: int) -> None:
         synced[os.fstat(descriptor).st_ino] = os.fstat(descriptor).st_size
 
     synced = {}
     monkeypatch.setattr(os, "fdatasync", fdatasync)
+    monkeypatch.setattr(gates, "STALLED_TICKS", 3600)  # A busy machine must not pass for a stalled disk.
     rig = await counting()
     monkeypatch.setattr(core, "_SYNC_AFTER_S", 3600)  # The power fails before the next sync is due.
     await counted(rig, 10)
@@ -29,4 +30,15 @@ async def test_a_write_that_a_packet_has_shown_outlasts_the_power(counting, monk
             files.remove_all_but_the_log(tmp_path / name)
 
         sums.append((await after_a_crash(rig, name, lose_power))[0])
-    expect_once_mended(max(sums) == 10)
+    assert max(sums) == 10
+
+
+async def test_packets_go_on_while_a_sync_hangs(counting, monkeypatch):  # noqa: F811
+    rig, ends = await counting(), threading.Event()
+    await counted(rig, 10)
+    monkeypatch.setattr(os, "fdatasync", lambda _: ends.wait())
+    try:
+        await rig.traffic(50)
+        assert len(await rig.all_delivered()) == 60
+    finally:
+        ends.set()

@@ -33,7 +33,7 @@ from tasuki.rollout.hardware.changes import safe_mtu_bytes
 from tasuki.rollout.intent import tenancy
 from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
 from tasuki.rollout.operations.health import health_of
-from tasuki.rollout.operations.status import warnings_of_one_machine, warnings_of_routes
+from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.view.situation import Counted
 
 COUNTS_LAST_S = 0.25
@@ -139,7 +139,6 @@ def deployment(
         *shown.stuck,
     ]
     warnings += _outdated(state, shown)
-    warnings += warnings_of_one_machine(situation, shown)
     awaited = waiting_for(situation, shown, naming_others=tenant is None)
     health = health_of(situation, shown)
     return api.Deployment(

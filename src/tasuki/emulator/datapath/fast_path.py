@@ -9,8 +9,8 @@ import msgspec
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import NativeDatapath
 from tasuki.forwarding import TICK_S
-from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder
-from tasuki.forwarding.machine.registers.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
+from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder, SyncingLot
+from tasuki.forwarding.machine.registers.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS, STALLED_TICKS
 from tasuki.forwarding.messages import CellsUpdate
 
 # Finding a register's changes takes time in proportion to its size. This is ten times the time for one cell.
@@ -22,6 +22,7 @@ class Pacing(NamedTuple):
 
     It rests for longer, up to `longest_rest_s`, to keep stamps and marks within `overhead_share` of its
     slowest link. The machine gets the holder back in time to shed excess, or to find its receipts overdue.
+    After an export that needs a sync it rests for `sync_rest_s`, unless that was for a single packet.
     """
 
     tick_s: float = TICK_S
@@ -30,6 +31,8 @@ class Pacing(NamedTuple):
     overhead_share: float = 0.02
     longest_backlog_s: float = LONGEST_BACKLOG_S
     most_ticks: int = OVERDUE_TICKS - 1
+    sync_rest_s: float = 0.01
+    most_sync_ticks: int = STALLED_TICKS - 1
 
 
 class NativeFastPath:
@@ -65,13 +68,17 @@ class NativeFastPath:
             holder.bytes_per_s,
             self._pacing._replace(least_rest_s=rest_s),
             holder.log_ring,
-            [(each.records, each.origins, each.cell_bytes, each.ticks) for each in holder.exports],
+            [(each.records, each.origins, each.cell_bytes, 0, each.ticks) for each in holder.exports],
             holder.lag_ticks,
+            holder.log_syncs,
+            [(each.records, each.origins, 0, each.position, each.ticks) for each in holder.syncing],
         )
         self._earlier[holder.number] = [each.updates for each in holder.exports]
 
     def reclaim(self, number: int, /) -> Reclaimed:
-        serial, has_run, lots, lag_ticks, bytes_per_s, receipted = self._datapath.reclaim_holder(number)
+        state = self._datapath.reclaim_holder(number)
+        serial, has_run, lots, lag_ticks, bytes_per_s, receipted, syncing_lots = state
+        syncing = [SyncingLot(*lot[:-1], array("Q", lot[-1])) for lot in syncing_lots]
         earlier, logged = self._earlier.pop(number), sum(not updates for updates, *_ in lots)
         decoded = [frames.decode_updates(updates) for updates, *_ in lots[logged:]]
         exports = [
@@ -80,4 +87,4 @@ class NativeFastPath:
                 [*earlier[len(earlier) - logged :], *decoded], lots, strict=True
             )
         ]
-        return Reclaimed(serial, has_run, exports, lag_ticks, bytes_per_s, array("Q", receipted))
+        return Reclaimed(serial, has_run, exports, lag_ticks, bytes_per_s, array("Q", receipted), syncing)

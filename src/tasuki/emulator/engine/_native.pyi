@@ -139,6 +139,8 @@ class Loop:
     def take_counts(self) -> list[tuple[int, int, int]]: ...
 
 _Rate = tuple[float, float]
+_AwaitedLot = tuple[bytes, bytes, bytes, int, bytes]
+_SyncingLot = tuple[bytes, bytes, int, int, bytes]
 
 class Datapath:
     """See `tasuki.emulator.datapath.Datapath`."""
@@ -205,15 +207,17 @@ class Datapath:
         records: bytes,
         origins: bytes,
         bytes_per_s: float,
-        pacing: tuple[float, float, float, float, float, int],
+        pacing: tuple[float, float, float, float, float, int, float, int],
         log_ring: mmap | None,
-        lots: list[tuple[bytes, bytes, int, int]],
+        lots: list[tuple[bytes, bytes, int, int, int]],
         lag_ticks: int,
+        log_syncs: tuple[memoryview, int, int] | None,
+        syncing_lots: list[tuple[bytes, bytes, int, int, int]],
         /,
     ) -> None: ...
     def reclaim_holder(
         self, number: int, /
-    ) -> tuple[int, bool, list[tuple[bytes, bytes, bytes, int, bytes]], int, float, bytes]: ...
+    ) -> tuple[int, bool, list[_AwaitedLot], int, float, bytes, list[_SyncingLot]]: ...
     def set_intake(self, socket: int, interval_s: float, phase_s: float, trains: int, /) -> None: ...
     def set_batch_budget(self, budget: tuple[memoryview[float], float, float, float, float], /) -> None: ...
     def empty_intake(self, socket: int, /) -> None: ...

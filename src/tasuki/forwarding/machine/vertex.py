@@ -66,7 +66,8 @@ class Duty(enum.Enum):
 class GateLot:
     """What has come to a gate before the export with this stamp. `on_outcome` is a controller's.
 
-    Its `followers` are barriers, which go on once it has gone.
+    Its `followers` are barriers, which go on once it has gone. At its receipt, its `ticks` begin again, and
+    `position` is set to the end of the log.
     """
 
     stamp: Stamp
@@ -75,13 +76,15 @@ class GateLot:
     exported_bytes: int
     on_outcome: Callable[[bool], None] | None
     ticks: int = 0
+    position: int = 0
     followers: list[Callable[[], None]] = field(default_factory=list)
 
 
 @dataclass(eq=False, slots=True)
 class Gate:
-    """Where the packets of a holder's `runs` wait for a receipt. See `registers/gates.py`.
+    """Where the packets of a holder's `runs` wait. See `registers/gates.py`.
 
+    The `lots` await receipts. The `syncing` lots are older: they have had theirs, and await the disk.
     `bytes_per_s` is the speed of the slowest link to the follower, and `lag_ticks` how long receipts have
     lately taken.
     """
@@ -90,6 +93,7 @@ class Gate:
     bytes_per_s: float = math.inf
     unstamped: list[PacketBatch] = field(default_factory=list)
     lots: deque[GateLot] = field(default_factory=deque)
+    syncing: deque[GateLot] = field(default_factory=deque)
     is_overdue: bool = False
     is_slow: bool = False
     lag_ticks: int = 0

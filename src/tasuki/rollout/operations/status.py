@@ -5,7 +5,6 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from tasuki.fabric import Reason
-from tasuki.p4 import is_added
 from tasuki.place import SINGLE_FAILURE
 from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.switches import held_by_failing_writes
@@ -129,16 +128,6 @@ def warnings_of_routes(situation: Situation, shown: Deployment) -> list[Reason]:
         return list(target.placement.warnings)
     planned = [each for each in target.placement.warnings if each.code != SINGLE_FAILURE]
     return planned + [each for each in current.routing.warnings if each.code == SINGLE_FAILURE]
-
-
-def warnings_of_one_machine(situation: Situation, shown: Deployment) -> list[Reason]:
-    """Name a cluster's only machine, if a deployment has registers. No placement can outlast its power."""
-    machines, target = set(situation.fabric.machines.values()), situation.state.target(shown)
-    if len(machines) != 1 or all(is_added(each.name) for each in target.build.registers):
-        return []
-    label = f"machine {machines.pop()}"
-    message = f"If {label} loses power, {shown.name}'s registers lose the last second of packets' writes."
-    return [Reason(SINGLE_FAILURE, message, subjects=(label,), remedy="Run the cluster on three machines.")]
 
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:

@@ -56,7 +56,7 @@ static void serve_event(Datapath *self, struct epoll_event event) {
         self->timer_at = 0;
     else if (of == OF_INTAKE)
         serve_intake(self, (Intake *)self->intakes.bytes + index);
-    else if (find_link(self, index)->session == session)
+    else if (of == OF_LINK && find_link(self, index)->session == session)
         serve_link(self, find_link(self, index), event.events);
 }
 

@@ -38,7 +38,7 @@ enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
 /* What an epoll event is about. */
-enum { OF_TIMER, OF_LINK, OF_INTAKE };
+enum { OF_TIMER, OF_LINK, OF_INTAKE, OF_LOG };
 
 typedef struct {
     u32 kind, subject, length;

@@ -4,6 +4,7 @@
  * message and compares. Anything else goes to Python.
  */
 #include "streams.h"
+#include <sys/eventfd.h>
 
 /* MessagePack, in the shortest forms, as Python writes it. */
 
@@ -184,18 +185,37 @@ static Lot *add_lot(Datapath *self, Holder *holder) {
     return lot;
 }
 
-/* Logs the oldest lot's writes, and then lets its packets out. False, and changes nothing, if the ring is full. */
-static bool log_and_let_out(Datapath *self, Holder *holder) {
-    Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];
-    if (oldest.updates.used && !ring_append(&holder->log_ring, contents(oldest.updates)))
+static bool awaits_disk(Holder *holder, Lot *lot) {
+    return holder->synced.buf && lot->position > __atomic_load_n((u64 *)holder->synced.buf, __ATOMIC_ACQUIRE);
+}
+
+static void let_out_synced(Datapath *self, Holder *holder) {
+    Lot *lots = (Lot *)holder->lots.bytes;
+    for (; holder->syncing_count && !awaits_disk(holder, lots); holder->syncing_count--) {
+        Lot oldest = lots[0];
+        memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
+        swap(&oldest.digests, &holder->receipted_digests);
+        lots[holder->lot_count] = oldest;
+        loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
+        self->activity |= MOVED;
+    }
+}
+
+/* Logs the writes of the lot that has just had its receipt. False, and changes nothing, if the ring is full.
+ * A lot that has changed no cell waits only for the lots before it. */
+static bool pass_to_the_disk(Datapath *self, Holder *holder) {
+    Lot *lot = (Lot *)holder->lots.bytes + holder->syncing_count;
+    if (lot->updates.used && !ring_append(&holder->log_ring, contents(lot->updates)))
         return false;
-    memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
-    swap(&oldest.digests, &holder->receipted_digests);
-    lots[holder->lot_count] = oldest;
-    if (oldest.ticks >= LEAST_LAG_TICKS)
-        holder->lag_ticks = Py_MAX(holder->lag_ticks, Py_MIN(oldest.ticks, MOST_LAG_TICKS));
-    loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
-    self->activity |= MOVED;
+    if (lot->ticks >= LEAST_LAG_TICKS)
+        holder->lag_ticks = Py_MAX(holder->lag_ticks, Py_MIN(lot->ticks, MOST_LAG_TICKS));
+    RingHead *log = holder->log_ring.buf;
+    lot->position = log && (lot->cell_bytes || !lot->updates.used) ? log->appended : 0;
+    lot->ticks = 0;
+    holder->syncing_count++;
+    if (holder->synced.buf && lot->position) /* Even past a stall, since only a sync ends that. */
+        eventfd_write(holder->sync_wanted, 1);
+    let_out_synced(self, holder);
     return true;
 }
 
@@ -221,19 +241,22 @@ static void export(Datapath *self, Holder *holder) {
     Pacing pacing = holder->pacing;
     double overhead_s = (lot->updates.used - lot->cell_bytes) / (pacing.overhead_share * holder->bytes_per_s);
     holder->rests_until = self->now + fmax(pacing.least_rest_s, fmin(overhead_s, pacing.longest_rest_s));
+    if (holder->synced.buf && lot->cell_bytes && lot->origins.used > sizeof(Origin))
+        holder->rests_until = fmax(holder->rests_until, self->now + pacing.sync_rest_s);
     size_t backlog_bytes = 0;
-    for (Lot *each = (Lot *)holder->lots.bytes; each <= lot; each++)
+    for (Lot *each = (Lot *)holder->lots.bytes + holder->syncing_count; each <= lot; each++)
         backlog_bytes += each->cell_bytes;
-    if (holder->is_lone ? !log_and_let_out(self, holder) : backlog_bytes > holder->bytes_per_s * pacing.longest_backlog_s)
+    if (holder->is_lone ? !pass_to_the_disk(self, holder) : backlog_bytes > holder->bytes_per_s * pacing.longest_backlog_s)
         stall(self, holder);
 }
 
 bool take_receipt(Datapath *self, Holder *holder, Frame receipt) {
     holder->scratch.used = 0;
-    pack_receipt_head(&holder->scratch, holder, holder->serial - holder->lot_count + 1);
-    if (!holder->lot_count || !skip(&receipt, &holder->scratch) || receipt.length != SPEED_BYTES)
+    size_t awaited = holder->lot_count - holder->syncing_count;
+    pack_receipt_head(&holder->scratch, holder, holder->serial - awaited + 1);
+    if (!awaited || !skip(&receipt, &holder->scratch) || receipt.length != SPEED_BYTES)
         return false;
-    if (!log_and_let_out(self, holder))
+    if (!pass_to_the_disk(self, holder))
         return false;
     holder->bytes_per_s = speed_after(find_link(self, holder->link), receipt);
     return true;
@@ -252,7 +275,7 @@ void release_lots(Holder *holder, size_t first) {
 
 /* All holders */
 
-/* Packets at the gate are exported for once no receipt is awaited. Any other write waits for the next tick. */
+/* Packets at the gate are exported for once no lot waits. Any other write waits for the next tick. */
 static double export_at(Datapath *self, Holder *holder) {
     return holder->has_run && !holder->lot_count && gate_of(self, holder) ? holder->rests_until : INFINITY;
 }
@@ -263,7 +286,9 @@ static void tick(Datapath *self, Holder *holder) {
         lots[i].ticks++;
     holder->lag_ticks -= holder->lag_ticks > 0;
     holder->tick_at = holder->has_run || holder->lot_count || holder->lag_ticks ? self->now + holder->pacing.tick_s : 0;
-    if (holder->lot_count && lots[0].ticks >= holder->pacing.most_ticks + 2 * holder->lag_ticks)
+    size_t syncing = holder->syncing_count;
+    if ((syncing && lots[0].ticks >= holder->pacing.most_sync_ticks) ||
+        (holder->lot_count > syncing && lots[syncing].ticks >= holder->pacing.most_ticks + 2 * holder->lag_ticks))
         stall(self, holder);
     else if (holder->has_run)
         export(self, holder);
@@ -286,6 +311,7 @@ void note_runs(Datapath *self) {
 void serve_holders(Datapath *self) {
     note_runs(self);
     FOR_EACH(Holder, holder, self->holders) {
+        let_out_synced(self, holder);
         if (!holder->is_stalled && holder->tick_at && holder->tick_at <= self->now)
             tick(self, holder);
         if (!holder->is_stalled && export_at(self, holder) <= self->now)

@@ -28,6 +28,7 @@ static void free_holder(Holder *holder) {
     FOR_EACH(Py_buffer, ring, holder->rings)
         PyBuffer_Release(ring);
     PyBuffer_Release(&holder->log_ring);
+    PyBuffer_Release(&holder->synced);
     release_lots(holder, 0);
     release(&holder->rings);
     release(&holder->receipted_digests);
@@ -69,14 +70,30 @@ static bool add_ring(Holder *holder, PyObject *count) {
 static bool add_lot(Holder *holder, PyObject *fields) {
     Lot lot = {0};
     Frame records, origins;
-    if (!PyArg_Parse(fields, "(y#y#kI)", &records.bytes, &records.length, &origins.bytes, &origins.length,
-                     &lot.cell_bytes, &lot.ticks))
+    if (!PyArg_Parse(fields, "(y#y#kKI)", &records.bytes, &records.length, &origins.bytes, &origins.length,
+                     &lot.cell_bytes, &lot.position, &lot.ticks))
         return false;
     append(&lot.records, records.bytes, records.length);
     append(&lot.origins, origins.bytes, origins.length);
     append(&holder->lots, &lot, sizeof lot);
     holder->lot_count++;
     return true;
+}
+
+static bool add_syncing_lot(Holder *holder, PyObject *fields) {
+    holder->syncing_count++;
+    return add_lot(holder, fields);
+}
+
+/* Each signal that a sync has ended begins a round, so nothing needs to read it. */
+static bool add_log_syncs(Datapath *self, Holder *holder, PyObject *signals) {
+    int published;
+    if (signals == Py_None || !holder->is_running)
+        return true;
+    if (!PyArg_Parse(signals, "(y*ii)", &holder->synced, &holder->sync_wanted, &published))
+        return false;
+    watch_socket(self, EPOLL_CTL_ADD, published, EPOLLIN | EPOLLET, OF_LOG, 0, 0);
+    return holder->synced.len == sizeof(u64) || PyErr_Format(PyExc_ValueError, "a position must be one word");
 }
 
 static bool add_log_ring(Holder *holder, PyObject *ring) {
@@ -93,16 +110,17 @@ static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObje
 PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Holder holder = {0};
     Pacing *pacing = &holder.pacing;
-    PyObject *copies, *subscribers, *rings, *lots, *log_ring;
+    PyObject *copies, *subscribers, *rings, *lots, *log_ring, *log_syncs, *syncing;
     Frame records, origins;
-    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddI)OO!I", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
+    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddIdI)OO!IOO!", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
           &holder.goes_back, &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
           &PyList_Type, &subscribers, &PyList_Type, &rings, &records.bytes, &records.length, &origins.bytes,
           &origins.length, &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
-          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &log_ring, &PyList_Type,
-          &lots, &holder.lag_ticks);
+          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &pacing->sync_rest_s,
+          &pacing->most_sync_ticks, &log_ring, &PyList_Type, &lots, &holder.lag_ticks, &log_syncs, &PyList_Type, &syncing);
     if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber) ||
-        !add_all(&holder, rings, add_ring) || !add_all(&holder, lots, add_lot) || !add_log_ring(&holder, log_ring)) {
+        !add_all(&holder, rings, add_ring) || !add_all(&holder, syncing, add_syncing_lot) ||
+        !add_all(&holder, lots, add_lot) || !add_log_ring(&holder, log_ring) || !add_log_syncs(self, &holder, log_syncs)) {
         free_holder(&holder);
         return NULL;
     }
@@ -122,14 +140,20 @@ PyObject *reclaim_holder(Datapath *self, PyObject *arguments) {
     Holder *holder = find_holder(self, number);
     if (!holder)
         return PyErr_Format(PyExc_KeyError, "holder %lld is not offloaded", number);
-    PyObject *lots = PyList_New(0);
-    for (size_t i = 0; i < holder->lot_count; i++) {
+    PyObject *syncing = PyList_New(0), *lots = PyList_New(0);
+    for (size_t i = 0; i < holder->syncing_count; i++) {
+        Lot *lot = (Lot *)holder->lots.bytes + i;
+        add_to(&syncing, Py_BuildValue("NNKIN", bytes_of(&lot->records), bytes_of(&lot->origins), lot->position,
+                                       lot->ticks, bytes_of(&lot->digests)));
+    }
+    for (size_t i = holder->syncing_count; i < holder->lot_count; i++) {
         Lot *lot = (Lot *)holder->lots.bytes + i;
         add_to(&lots, Py_BuildValue("NNNIN", bytes_of(&lot->updates), bytes_of(&lot->records), bytes_of(&lot->origins),
                                     lot->ticks, bytes_of(&lot->digests)));
     }
-    PyObject *state = Py_BuildValue("KNNIdN", holder->serial, PyBool_FromLong(holder->has_run), lots,
-                                    holder->lag_ticks, holder->bytes_per_s, bytes_of(&holder->receipted_digests));
+    PyObject *state = Py_BuildValue("KNNIdNN", holder->serial, PyBool_FromLong(holder->has_run), lots,
+                                    holder->lag_ticks, holder->bytes_per_s, bytes_of(&holder->receipted_digests),
+                                    syncing);
     free_holder(holder);
     remove_item(&self->holders, holder, sizeof *holder);
     return state;

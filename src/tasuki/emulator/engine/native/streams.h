@@ -39,19 +39,22 @@ typedef struct {
 } Copy;
 
 /* An export that awaits its receipt, and the packets behind it. `digests` has each ring's count at the export.
- * An export that Python has made and logged has no `updates`. */
+ * An export that Python has made and logged has no `updates`. After its receipt, a lot waits until the log is
+ * synced up to its `position`. */
 typedef struct {
     Buffer updates, records, origins, digests;
     size_t cell_bytes;
+    u64 position;
     unsigned ticks;
 } Lot;
 
 typedef struct {
-    double tick_s, least_rest_s, longest_rest_s, overhead_share, longest_backlog_s;
-    unsigned most_ticks;
+    double tick_s, least_rest_s, longest_rest_s, overhead_share, longest_backlog_s, sync_rest_s;
+    unsigned most_ticks, most_sync_ticks;
 } Pacing;
 
-/* The first `lot_count` lots have consecutive serials, up to `serial`. Later lots only keep their memory. */
+/* The first `lot_count` lots have consecutive serials, up to `serial`. Of those, the first `syncing_count` have
+ * had their receipts. Later lots only keep their memory. */
 typedef struct {
     i64 number;
     u16 link, tag;
@@ -61,9 +64,11 @@ typedef struct {
     Buffer copies, subscribers, lots, scratch;
     Buffer rings;             /* A `Py_buffer` for each kind of digest: the word that counts those made. */
     Buffer receipted_digests; /* The `digests` of the last lot that was let out. */
-    size_t lot_count;
+    size_t lot_count, syncing_count;
     Pacing pacing;
     Py_buffer log_ring; /* Its `buf` is NULL if nothing is logged. */
+    Py_buffer synced;   /* The word that says how far the log is synced. Its `buf` is NULL if no lot waits for that. */
+    int sync_wanted;    /* An event descriptor. */
     double bytes_per_s, rests_until, tick_at; /* `tick_at` is 0 while there is nothing to time. */
     unsigned lag_ticks;
     bool has_run;    /* since the last export */

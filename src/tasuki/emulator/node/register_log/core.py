@@ -1,8 +1,9 @@
-"""Keeps a node's registers on its disk, and the disk off the packets' path.
+"""Keeps a node's registers on its disk.
 
 A record is appended to a *ring* in a mapped file. That is a copy in memory, and outlives the process. A
-worker thread moves the ring's bytes to the log's file, and syncs that. Packets wait for the file only if the
-ring is full, and never for a sync. Once the file has outgrown its checkpoint, a new checkpoint replaces it.
+worker thread moves the ring's bytes to the log's file, and syncs that. It does so at once for a gate or a
+controller that waits, and otherwise twice a second. A turn waits for the file only if the ring is full. Once
+the file has outgrown its checkpoint, a new checkpoint replaces it.
 
 A disk that fails stops no packet. The records are then dropped until a checkpoint succeeds, and the node's
 next process finds the gap.
@@ -16,6 +17,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -24,7 +26,9 @@ import structlog
 from tasuki.emulator.engine import append_to_ring, read_ring, take_from_ring, touch_ring
 from tasuki.emulator.node.register_log import files
 from tasuki.emulator.node.register_log.files import LogFile
+from tasuki.emulator.node.register_log.syncer import EVERYTHING, Syncer
 from tasuki.forwarding import NodeMachine
+from tasuki.forwarding.fast_path import SyncSignals
 from tasuki.forwarding.machine.registers.log import Checkpoint, Record
 
 _MOVE_EVERY_S = _SYNC_AFTER_S = 0.5
@@ -46,6 +50,8 @@ class RegisterLog:
         self._folder = folder
         self._name = secrets.token_bytes(files.NAME_BYTES)
         self._is_in_use = self._has_files = self._is_ring_on_disk = False
+        self._syncer = Syncer(partial(self._write_out, syncs=True))
+        self._sync_lock = threading.Lock()  # One thread at a time syncs the file, or replaces it.
         self._lock = threading.Lock()  # For all below, and for taking from the ring.
         self._file: LogFile | None = None  # None while the disk fails.
         self._after_checkpoint: list[bytes] | None = None  # The frames since one that is being written.
@@ -65,12 +71,14 @@ class RegisterLog:
         if self._is_in_use:
             self._write_now(machine.freeze(is_final=True)())
             self._put_ring_on_disk()
+            self._syncer.start()
         self._task = asyncio.create_task(self._keep_up())
         self._task.add_done_callback(lambda task: task.cancelled() or task.result())  # Logs a bug at once.
 
     def close(self) -> None:
         """Stop as a crash would."""
         self._task.cancel()
+        self._syncer.close()
         with self._lock:
             self._file = self._after_checkpoint = None
 
@@ -88,6 +96,21 @@ class RegisterLog:
             await asyncio.to_thread(self._make_files)
 
     # For the machine
+
+    @property
+    def signals(self) -> SyncSignals | None:
+        return self._syncer.signals
+
+    @property
+    def end(self) -> int:
+        return files.end_of(self.ring)
+
+    def holds_up(self, position: int, /) -> bool:
+        return position > self._syncer.position
+
+    def note_stall(self) -> None:
+        log.warning("the disk is too slow to wait for, so a loss of power now would undo registers' writes")
+        self._syncer.publish(EVERYTHING)
 
     def append(self, record: Record, /) -> None:
         if not self._is_in_use:
@@ -141,7 +164,7 @@ class RegisterLog:
         if not self.is_failing:
             callbacks, self._on_mending = callbacks + self._on_mending, []
         is_due = bool(callbacks) or time.monotonic() >= self._synced_s + _SYNC_AFTER_S
-        if files.end_of(self.ring) > self._synced:
+        if self.end > self._synced:
             await asyncio.to_thread(self._write_out, syncs=is_due)
         if callbacks:
             with self._turn():
@@ -149,15 +172,19 @@ class RegisterLog:
                     callback()
 
     def _write_out(self, *, syncs: bool) -> None:
-        began_s, moved_bytes = time.monotonic(), self._move()
-        is_busy = moved_bytes * _MOVE_EVERY_S > files.RING_BYTES / 8 * self._rest_s
-        self._rest_s = _MOVE_EVERY_S / (_SOONER_WHEN_BUSY if is_busy else 1)
-        file, end = self._file, self._end
+        with self._sync_lock:
+            began_s, moved_bytes = time.monotonic(), self._move()
+            is_busy = moved_bytes * _MOVE_EVERY_S > files.RING_BYTES / 8 * self._rest_s
+            self._rest_s = _MOVE_EVERY_S / (_SOONER_WHEN_BUSY if is_busy else 1)
+            file, end = self._file, self._end
+            if syncs and file and end > self._synced:
+                with self._noting_failure():
+                    file.sync()
+                    self._syncer.publish(end)
+                    self._synced, self._synced_s = end, began_s
+            if self._file is None:
+                self._syncer.publish(EVERYTHING)
         touch_ring(self.ring, _TOUCHED_AHEAD_BYTES + 2 * moved_bytes)
-        if syncs and file:
-            with self._noting_failure():
-                file.sync()
-                self._synced, self._synced_s = end, began_s
 
     def _move(self, more: bytes = b"") -> int:
         """Move the ring's bytes to the file, and `more` behind them. Return how many that were."""
@@ -188,6 +215,7 @@ class RegisterLog:
     def _begin(self) -> None:
         """The node has just got its first copy to log. Any others are meters', which are in no record."""
         self._make_files()
+        self._syncer.start()
         self._is_in_use = True
         self._woken.set()
 
@@ -204,7 +232,10 @@ class RegisterLog:
 
     def _end_use(self) -> None:
         self._is_in_use = self._has_files = self._is_ring_on_disk = False
-        self.ring, self._file, self._end, self._synced = files.ring_in_memory(), None, 0, 0
+        with self._lock:
+            self._end = self._synced = self.end
+            self.ring, self._file = files.ring_in_memory(), None
+            take_from_ring(self.ring, self._end)
         self._name = secrets.token_bytes(files.NAME_BYTES)
         self._remove_files()
 
@@ -239,12 +270,14 @@ class RegisterLog:
         with self._noting_failure():
             checkpoint = pack()
             self._compact_at = position + max(_LEAST_BYTES_AFTER_A_CHECKPOINT, _unpacked_bytes(checkpoint))
-            return LogFile.draft(self._folder, self._name, position, checkpoint)
+            draft = LogFile.draft(self._folder, self._name, position, checkpoint)
+            draft.sync()  # Gates will wait for its next sync, which this makes short.
+            return draft
         return None
 
     def _replace_file(self, draft: LogFile | None) -> None:
         """A draft has all that was synced in the old file, and has it synced, before it takes the place."""
-        with self._noting_failure():
+        with self._sync_lock, self._noting_failure():
             if draft and (frames := self._after_checkpoint) is not None:
                 draft.append(b"".join(so_far := frames[:]))
                 draft.sync()

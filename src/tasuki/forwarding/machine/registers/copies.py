@@ -199,7 +199,7 @@ class RegisterCopies:
         self, new_cells: NewCells, new_buckets: NewCells, marks: Marks, log: WriteAheadLog = NO_LOG
     ) -> None:
         self.by_id: dict[str, NodeCopy] = {}
-        self._new_cells, self._new_buckets, self._marks, self._log = new_cells, new_buckets, marks, log
+        self._new_cells, self._new_buckets, self._marks, self.log = new_cells, new_buckets, marks, log
         self._restoring: dict[str, _StoredSnapshot] = {}
         self.on_synced: Callable[[], None] = lambda: None
 
@@ -289,7 +289,7 @@ class RegisterCopies:
             copy.standings, copy.votes = record.standings, record.votes
 
     def _add(self, register: Register) -> NodeCopy:
-        copy = NodeCopy(register, self._cells_for(register), self._marks, self._log, self.on_synced)
+        copy = NodeCopy(register, self._cells_for(register), self._marks, self.log, self.on_synced)
         self.by_id[register.id] = copy
         return copy
 

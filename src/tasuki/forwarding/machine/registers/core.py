@@ -54,7 +54,7 @@ class NodeRegisters:
         self._stirred: dict[Vertex, None] = {}
         self._has_news = False
         self._copies, copies.on_synced = copies, self._note_news
-        self.gates = Gates(traffic, self._stirred)
+        self.gates = Gates(traffic, copies.log, self._stirred)
         self._traffic = traffic
         self._transfers = Transfers()
         self._shares: dict[int, _GenerationShare] = {}
@@ -509,8 +509,8 @@ class NodeRegisters:
     def when_let_out(self, run: Vertex, then: Callable[[], None]) -> None:
         """Call `then` once all that an entry has run so far has left its gate, or has been dropped there."""
         self.reclaim(run.generation)
-        if run.gate and run.gate.lots:
-            run.gate.lots[-1].followers.append(then)
+        if lots := run.gate and (run.gate.lots or run.gate.syncing):
+            lots[-1].followers.append(then)
         else:
             then()
 

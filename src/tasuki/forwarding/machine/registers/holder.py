@@ -9,7 +9,7 @@
    whose receipts open its gate.
 4. It stops as soon as it hears of a later term, and sends no receipt once its term is over.
 
-An owner with no standby is *lone*. Its log is its follower: its gate opens as soon as an export is logged.
+An owner with no standby is *lone*. Its log is its follower: to log an export is to have its receipt.
 
 Which routes are thought broken decides only who asks for the vote, and whether packets are held or buffered.
 
@@ -535,15 +535,16 @@ class Holder:
             self.gate.bytes_per_s = min([self.bytes_per_s, *(end.bytes_per_s for end in ends)])
             self._gates.add_lot(self.gate, stamp, sum(len(each.cells) for each in updates), on_outcome)
             return
+        has_the_only_copy = any(copy.unreceipted_at for copy in self.copies)
+        may_be_shown = not (has_the_only_copy and self.awaits_first_receipt)
         if self.gate:
-            self._gates.add_lot(self.gate, stamp, 0, None)
+            self._gates.add_lot(self.gate, stamp, 0, on_outcome if may_be_shown else None)
             self.let_out_if_lone()
-        if on_outcome:
-            has_the_only_copy = any(copy.unreceipted_at for copy in self.copies)
-            on_outcome(not (has_the_only_copy and self.awaits_first_receipt))
+        if on_outcome and not (self.gate and may_be_shown):
+            on_outcome(may_be_shown)
 
     def let_out_if_lone(self) -> None:
-        """Every lot of a lone holder has been logged, and awaits nothing more."""
+        """Every lot of a lone holder has been logged, and awaits only the disk."""
         if self.gate and self.is_lone:
             self._gates.let_out(self.gate, self._written)
 
@@ -582,6 +583,7 @@ class Holder:
             and not (generation.superseded and self._may_soon_close)
             and not generation.loading
             and self._awaits_only_usual_receipts
+            and self._syncs_only_for_packets
             and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
             and (is_running or not any(run.held or run.gated_packets for run in self.runs))
             and last.term == (generation.number, self._round + (self.role is HolderRole.UNPAIRED))
@@ -609,6 +611,14 @@ class Holder:
             and len(stamps) == len(gate.lots)
         )
 
+    @property
+    def _syncs_only_for_packets(self) -> bool:
+        """Whether a fast path could let out the lots that await the disk."""
+        if not ((gate := self.gate) and gate.syncing):
+            return True
+        has_more = gate.runs[0].digests or any(lot.on_outcome or lot.followers for lot in gate.syncing)
+        return self.is_running and not has_more
+
     def hand_to_fast_path(self) -> SteadyHolder | None:
         """Give up the packets at its gate and describe itself, or return None if it is not steady."""
         end = self.end_in_use
@@ -622,6 +632,7 @@ class Holder:
         if any(each != fed for each in of_others) or any(each.is_loading for each in fed):
             return None  # A fast path sends the same updates to all, and at once.
         self.is_offloaded = True
+        syncing = self._gates.hand_over_syncing(self.gate) if self.gate else []
         no_gate = [(_NO_PACKETS, 0)] * len(self._unreceipted), _NO_PACKETS, 0
         lots, (records, origins), lag_ticks = self._gates.hand_over(self.gate) if self.gate else no_gate
         exports = [
@@ -647,6 +658,8 @@ class Holder:
             log_ring=log_of(self.copies).ring,
             exports=exports,
             lag_ticks=lag_ticks,
+            log_syncs=log_of(self.copies).signals,
+            syncing=syncing,
         )
 
     def take_from_fast_path(self, reclaimed: Reclaimed) -> None:

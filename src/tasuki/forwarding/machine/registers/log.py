@@ -14,6 +14,7 @@ from typing import Any, Protocol
 
 import msgspec
 
+from tasuki.forwarding.fast_path import SyncSignals
 from tasuki.forwarding.messages import CellsUpdate
 from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import Standing, Vote
@@ -61,6 +62,20 @@ class WriteAheadLog(Protocol):
     def ring(self) -> Any:
         """What a fast path appends its updates to, if anything."""
 
+    @property
+    def signals(self) -> SyncSignals | None:
+        """How a fast path waits for syncs, if it has to."""
+
+    @property
+    def end(self) -> int:
+        """The position after the last record. It never falls."""
+
+    def holds_up(self, position: int, /) -> bool:
+        """Say whether what relies on the records before a position must still wait for the disk."""
+
+    def note_stall(self) -> None:
+        """Hold nothing up until the disk has finished a sync."""
+
     def append(self, record: Record, /) -> None:
         """Return once the record would outlast this process."""
 
@@ -78,7 +93,13 @@ class WriteAheadLog(Protocol):
 class NoLog:
     """For a node with no disk, and for meters' buckets and stashes, which are not worth a log."""
 
-    ring, is_failing = None, False
+    ring, signals, end, is_failing = None, None, 0, False
+
+    def holds_up(self, _position: int, /) -> bool:
+        return False
+
+    def note_stall(self) -> None:
+        pass
 
     def append(self, _record: Record, /) -> None:
         pass

@@ -1,9 +1,9 @@
 """Leaves steady holders and relays to the datapath, and takes them back before anything is decided.
 
 A holder spends nearly all its life repeating one step. The running holder exports its writes under the next
-serial, and lets a lot out on its receipt. The follower, which is the other holder or the arbiter, applies the
-next writes, and sends the receipt. Neither step changes a role, a term or a route, so neither needs a review.
-A lone holder's step is to log its export, and let the lot out at once.
+serial, and lets a lot out once it has its receipt and is synced. The follower, which is the other holder or
+the arbiter, applies the next writes, and sends the receipt. Neither step changes a role, a term or a route,
+so neither needs a review. A lone holder takes the logging of its export for the receipt.
 
     **The machine reclaims a deployment's holders before it reads their stamps or changes any of them.**
 
@@ -39,13 +39,17 @@ class Offload:
 
     def offload_holders(self) -> None:
         """The packet loop's outlets must be empty, and no review may be due."""
-        while self._fast_path and self._candidates:
-            holder, _ = self._candidates.popitem()
+        if not (self._fast_path and self._candidates):
+            return
+        candidates, self._candidates = self._candidates, {}
+        for holder in reversed(candidates):
             if steady := holder.hand_to_fast_path():
                 self._fast_path.offload(steady)
                 self._holders[holder] = None
                 if isinstance(holder, Holder):
                     self._unpublished.pop(holder, None)
+            elif isinstance(holder, Holder) and holder.gate and holder.gate.syncing:
+                self._candidates[holder] = None  # Its step ends with the sync.
 
     def reclaim(self, deployment: str) -> None:
         holders = [each for each in self._holders if each.generation.routes.deployment == deployment]
