@@ -63,12 +63,14 @@ class SyncingLot(NamedTuple):
 
 
 class SyncSignals(NamedTuple):
-    """`position` is one word: how far a log is synced. The other two are event descriptors.
+    """What a log shares with a fast path: two words, and two event descriptors.
 
-    A fast path signals `wanted` when it needs a sync, and `published` tells it that the word has been set.
+    `position` says how far the log is synced. The fast path signals `wanted` when it needs a sync, and
+    `published` tells it of a new position. A holder rests for `rest_s` after an export that needs a sync.
     """
 
     position: memoryview
+    rest_s: "memoryview[float]"
     wanted: int
     published: int
 

@@ -24,7 +24,8 @@ class SlowLog(RingLog):
 
     def __init__(self):
         super().__init__(1 << 20)
-        self.signals = SyncSignals(memoryview(bytearray(8)).cast("Q"), os.eventfd(0), os.eventfd(0))
+        position, rest_s = memoryview(bytearray(8)).cast("Q"), memoryview(bytearray(8)).cast("d")
+        self.signals = SyncSignals(position, rest_s, os.eventfd(0), os.eventfd(0))
         self.on_disk, self.stalls, self._callbacks, self._synced = {}, 0, [], 0
         self._copies = RegisterCopies(Cells, Cells, Marks(NativeLoop(48)))
 

@@ -25,7 +25,7 @@ from tests.forwarding.test_machine import Scene
 from tests.support.graphs import VNI
 
 FLOWS = 4
-UNTIMED = Pacing(tick_s=1e6, least_rest_s=0, longest_rest_s=0, sync_rest_s=0)
+UNTIMED = Pacing(tick_s=1e6, least_rest_s=0, longest_rest_s=0)
 ALWAYS_TICKING = UNTIMED._replace(tick_s=0)
 _NUMBERED = struct.Struct("!IIIII")
 _NONBLOCKING_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK

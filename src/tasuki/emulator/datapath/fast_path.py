@@ -22,7 +22,6 @@ class Pacing(NamedTuple):
 
     It rests for longer, up to `longest_rest_s`, to keep stamps and marks within `overhead_share` of its
     slowest link. The machine gets the holder back in time to shed excess, or to find its receipts overdue.
-    After an export that needs a sync it rests for `sync_rest_s`, unless that was for a single packet.
     """
 
     tick_s: float = TICK_S
@@ -31,7 +30,6 @@ class Pacing(NamedTuple):
     overhead_share: float = 0.02
     longest_backlog_s: float = LONGEST_BACKLOG_S
     most_ticks: int = OVERDUE_TICKS - 1
-    sync_rest_s: float = 0.01
     most_sync_ticks: int = STALLED_TICKS - 1
 
 

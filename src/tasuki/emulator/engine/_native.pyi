@@ -207,11 +207,11 @@ class Datapath:
         records: bytes,
         origins: bytes,
         bytes_per_s: float,
-        pacing: tuple[float, float, float, float, float, int, float, int],
+        pacing: tuple[float, float, float, float, float, int, int],
         log_ring: mmap | None,
         lots: list[tuple[bytes, bytes, int, int, int]],
         lag_ticks: int,
-        log_syncs: tuple[memoryview, int, int] | None,
+        log_syncs: tuple[memoryview, memoryview[float], int, int] | None,
         syncing_lots: list[tuple[bytes, bytes, int, int, int]],
         /,
     ) -> None: ...

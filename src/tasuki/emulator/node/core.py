@@ -125,7 +125,7 @@ class Node:
         self._datapath.lock()
         packet_loop.keep_counts_in(self._kept_counts)
         self._datapath.unlock(0)
-        self._log = RegisterLog(disk) if disk else None
+        self._log = RegisterLog(disk, lambda: load.export_interval_s(time.monotonic())) if disk else None
         self._machine = NodeMachine(
             name,
             fabric,

@@ -241,8 +241,9 @@ static void export(Datapath *self, Holder *holder) {
     Pacing pacing = holder->pacing;
     double overhead_s = (lot->updates.used - lot->cell_bytes) / (pacing.overhead_share * holder->bytes_per_s);
     holder->rests_until = self->now + fmax(pacing.least_rest_s, fmin(overhead_s, pacing.longest_rest_s));
+    /* A sync is dear, so it is to serve many packets. A host that sends one at a time would only be slowed down. */
     if (holder->synced.buf && lot->cell_bytes && lot->origins.used > sizeof(Origin))
-        holder->rests_until = fmax(holder->rests_until, self->now + pacing.sync_rest_s);
+        holder->rests_until = fmax(holder->rests_until, self->now + *(double *)holder->sync_rest_s.buf);
     size_t backlog_bytes = 0;
     for (Lot *each = (Lot *)holder->lots.bytes + holder->syncing_count; each <= lot; each++)
         backlog_bytes += each->cell_bytes;
@@ -290,7 +291,7 @@ static void tick(Datapath *self, Holder *holder) {
     if ((syncing && lots[0].ticks >= holder->pacing.most_sync_ticks) ||
         (holder->lot_count > syncing && lots[syncing].ticks >= holder->pacing.most_ticks + 2 * holder->lag_ticks))
         stall(self, holder);
-    else if (holder->has_run)
+    else if (holder->has_run && holder->rests_until <= self->now)
         export(self, holder);
 }
 

@@ -29,6 +29,7 @@ static void free_holder(Holder *holder) {
         PyBuffer_Release(ring);
     PyBuffer_Release(&holder->log_ring);
     PyBuffer_Release(&holder->synced);
+    PyBuffer_Release(&holder->sync_rest_s);
     release_lots(holder, 0);
     release(&holder->rings);
     release(&holder->receipted_digests);
@@ -90,10 +91,11 @@ static bool add_log_syncs(Datapath *self, Holder *holder, PyObject *signals) {
     int published;
     if (signals == Py_None || !holder->is_running)
         return true;
-    if (!PyArg_Parse(signals, "(y*ii)", &holder->synced, &holder->sync_wanted, &published))
+    if (!PyArg_Parse(signals, "(y*y*ii)", &holder->synced, &holder->sync_rest_s, &holder->sync_wanted, &published))
         return false;
     watch_socket(self, EPOLL_CTL_ADD, published, EPOLLIN | EPOLLET, OF_LOG, 0, 0);
-    return holder->synced.len == sizeof(u64) || PyErr_Format(PyExc_ValueError, "a position must be one word");
+    return (holder->synced.len == sizeof(u64) && holder->sync_rest_s.len == sizeof(double)) ||
+           PyErr_Format(PyExc_ValueError, "a position and a rest must each be one word");
 }
 
 static bool add_log_ring(Holder *holder, PyObject *ring) {
@@ -112,11 +114,11 @@ PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Pacing *pacing = &holder.pacing;
     PyObject *copies, *subscribers, *rings, *lots, *log_ring, *log_syncs, *syncing;
     Frame records, origins;
-    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddIdI)OO!IOO!", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
+    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddII)OO!IOO!", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
           &holder.goes_back, &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
           &PyList_Type, &subscribers, &PyList_Type, &rings, &records.bytes, &records.length, &origins.bytes,
           &origins.length, &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
-          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &pacing->sync_rest_s,
+          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks,
           &pacing->most_sync_ticks, &log_ring, &PyList_Type, &lots, &holder.lag_ticks, &log_syncs, &PyList_Type, &syncing);
     if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber) ||
         !add_all(&holder, rings, add_ring) || !add_all(&holder, syncing, add_syncing_lot) ||

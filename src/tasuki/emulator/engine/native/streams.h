@@ -49,7 +49,7 @@ typedef struct {
 } Lot;
 
 typedef struct {
-    double tick_s, least_rest_s, longest_rest_s, overhead_share, longest_backlog_s, sync_rest_s;
+    double tick_s, least_rest_s, longest_rest_s, overhead_share, longest_backlog_s;
     unsigned most_ticks, most_sync_ticks;
 } Pacing;
 
@@ -67,8 +67,8 @@ typedef struct {
     size_t lot_count, syncing_count;
     Pacing pacing;
     Py_buffer log_ring; /* Its `buf` is NULL if nothing is logged. */
-    Py_buffer synced;   /* The word that says how far the log is synced. Its `buf` is NULL if no lot waits for that. */
-    int sync_wanted;    /* An event descriptor. */
+    Py_buffer synced, sync_rest_s; /* These three are of the log's `SyncSignals`. */
+    int sync_wanted;               /* If `synced.buf` is NULL, no lot waits for the disk. */
     double bytes_per_s, rests_until, tick_at; /* `tick_at` is 0 while there is nothing to time. */
     unsigned lag_ticks;
     bool has_run;    /* since the last export */

@@ -43,11 +43,14 @@ log = structlog.get_logger()
 
 
 class RegisterLog:
-    """Use it on the node's event loop, and append only in a turn. A node with no copy has no file."""
+    """Use it on the node's event loop, and append only in a turn. A node with no copy has no file.
 
-    def __init__(self, folder: Path) -> None:
+    `sync_interval_s` says how often a busy holder may have the log synced.
+    """
+
+    def __init__(self, folder: Path, sync_interval_s: Callable[[], float]) -> None:
         self.ring = files.ring_in_memory()
-        self._folder = folder
+        self._folder, self._sync_interval_s = folder, sync_interval_s
         self._name = secrets.token_bytes(files.NAME_BYTES)
         self._is_in_use = self._has_files = self._is_ring_on_disk = False
         self._syncer = Syncer(partial(self._write_out, syncs=True))
@@ -148,6 +151,8 @@ class RegisterLog:
                 async with asyncio.timeout(self._rest_s if self._is_in_use else None):
                     await self._woken.wait()
             self._woken.clear()
+            if self._syncer.was_wanted:
+                self._syncer.pace(self._sync_interval_s())
             if drafting and drafting.done():
                 await asyncio.to_thread(self._replace_file, drafting.result())
                 drafting = None

@@ -19,16 +19,21 @@ class Syncer:
     def __init__(self, sync: Callable[[], None]) -> None:
         self._sync = sync
         self._position = memoryview(bytearray(8)).cast("Q")
+        self._rest_s = memoryview(bytearray(8)).cast("d")
         self._lock = threading.Lock()  # Keeps `publish` from writing to a closed descriptor.
+        self.was_wanted = True  # Since the last `pace`.
         self.signals: SyncSignals | None = None
 
     @property
     def position(self) -> int:
         return self._position[0]
 
+    def pace(self, rest_s: float) -> None:
+        self._rest_s[0], self.was_wanted = rest_s, False
+
     def start(self) -> None:
         if self.signals is None:
-            self.signals = SyncSignals(self._position, wanted=os.eventfd(0), published=os.eventfd(0))
+            self.signals = SyncSignals(self._position, self._rest_s, wanted=os.eventfd(0), published=os.eventfd(0))
             threading.Thread(target=self._serve, args=(self.signals,), name="syncer", daemon=True).start()
 
     def close(self) -> None:
@@ -46,6 +51,7 @@ class Syncer:
 
     def _serve(self, signals: SyncSignals) -> None:
         while os.eventfd_read(signals.wanted) and self.signals:
+            self.was_wanted = True
             self._sync()
         with self._lock:
             os.close(signals.wanted)
