@@ -33,7 +33,9 @@ class Syncer:
 
     def start(self) -> None:
         if self.signals is None:
-            self.signals = SyncSignals(self._position, self._rest_s, wanted=os.eventfd(0), published=os.eventfd(0))
+            self.signals = SyncSignals(
+                self._position, self._rest_s, wanted=os.eventfd(0), published=os.eventfd(0)
+            )
             threading.Thread(target=self._serve, args=(self.signals,), name="syncer", daemon=True).start()
 
     def close(self) -> None:
