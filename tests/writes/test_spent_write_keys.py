@@ -4,8 +4,7 @@ from tasuki.rollout.intent.spent_keys import KEYS_IN_A_RECORD, RECORDS_IN_A_SHAR
 from tasuki.writes import log
 from tasuki.writes.deployment import KEPT_RECEIPTS, DeploymentWrites
 from tasuki.writes.log import StoredWrites, WriteReceipt
-from tasuki.writes.spent import SpentWriteKeys
-from tests.support.known_issues import expect_once_mended, known_issue
+from tasuki.writes.spent import MOST_RECORDS_OF_THE_DELETED, KeysOfTheDeleted, SpentWriteKeys
 
 
 def after_forgetting(count: int) -> DeploymentWrites:
@@ -16,7 +15,7 @@ def after_forgetting(count: int) -> DeploymentWrites:
     return writes
 
 
-def test_the_next_leader_knows_the_keys_and_a_deletion_leaves_none_in_the_store():
+def test_the_next_leader_knows_the_keys():
     saved = {key: value for key, value in after_forgetting(1000).begin_save().items() if value}
     successor = DeploymentWrites("app", log.load(saved)["app"])
     assert [number for number in range(2000) if str(number) in successor.spent] == list(range(1000))
@@ -33,6 +32,11 @@ def test_the_traces_take_a_megabyte_at_most():
     assert "0" not in spent
 
 
-@known_issue("The traces of a deployment's keys are deleted with it.")
-def test_a_late_repeat_with_no_age_is_known_after_its_deployment_is_deleted():
-    expect_once_mended("0" in after_forgetting(1).without_entries().spent)
+def test_the_traces_of_deleted_deployments_are_bounded_and_the_oldest_go_first():
+    deleted, dropped = KeysOfTheDeleted(), []
+    for number in range(MOST_RECORDS_OF_THE_DELETED + 2):
+        (spent := SpentWriteKeys()).add(str(number))
+        dropped += deleted.add(f"app@{number}", spent)
+    assert dropped == [("app@0", 0), ("app@1", 0)]
+    assert [deleted.have("app", key) for key in "0123"] == [False, False, True, True]
+    assert not deleted.have("other", "2")

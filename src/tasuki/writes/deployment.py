@@ -507,9 +507,22 @@ class DeploymentWrites:
         for key in list(self.cut_short):
             self._keep_receipt(key, structs.replace(self._receipts[key], leaves_cells=False))
 
-    def without_entries(self) -> "DeploymentWrites":
-        """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
-        return DeploymentWrites(self.id, StoredWrites(receipts=self._receipts), self._keys_in_use)
+    def without_entries(self) -> tuple["DeploymentWrites", StoreChanges]:
+        """Return what is to be remembered of a deployment that is gone, and the changes that delete the rest.
+
+        That is only its receipts, and the traces of earlier ones.
+        """
+        traces = {log.spent_key(self.id, number) for number in self.spent.records}
+        changes: StoreChanges = dict.fromkeys(set(self.all_keys()) - self.receipt_keys() - traces)
+        changes.update((key, self._to_store[key]) for key in traces & self._to_store.keys())
+        kept = StoredWrites(receipts=self._receipts, spent=self.spent)
+        return DeploymentWrites(self.id, kept, self._keys_in_use), changes
+
+    def forget_receipts(self) -> StoreChanges:
+        """Leave only traces of a deployment that is gone."""
+        for key in list(self._receipts):
+            self._forget_receipt(key)
+        return self._to_store
 
     def note_election_ids(
         self, highest: Mapping[str, str], vacant: frozenset[str], configs: Mapping[str, bytes]

@@ -1,15 +1,17 @@
 """Recognises a write's idempotency key after its receipt is forgotten, even if the repeat tells no age.
 
 The traces are those of `rollout/intent/spent_keys.py`. They are stored with a deployment's writes, so that a
-receipt goes in the very commit that adds its trace.
+receipt goes in the very commit that adds its trace. They outlast the deployment, since its name may return.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
 from tasuki.rollout.intent.spent_keys import KEYS_IN_A_RECORD, RECORDS_IN_A_SHARE, TRACE_BYTES, trace_of
+
+MOST_RECORDS_OF_THE_DELETED = 4 * RECORDS_IN_A_SHARE
 
 
 @dataclass
@@ -43,6 +45,38 @@ class SpentWriteKeys:
         for trace in _traces_in(b"".join(self.records.values())):
             index[trace[0]] += trace
         return index
+
+
+class KeysOfTheDeleted:
+    """The traces that deleted deployments have left, which stay in the store under their ids."""
+
+    def __init__(self) -> None:
+        self._by_name: dict[str, dict[str, SpentWriteKeys]] = {}  # And then by id.
+        self._ids: deque[str] = deque()  # Oldest first.
+        self._record_count = 0
+
+    def add(self, deployment: str, spent: SpentWriteKeys) -> list[tuple[str, int]]:
+        """Return the ids and numbers of the oldest records, which are dropped to make room."""
+        if spent.records:
+            self._by_name.setdefault(name_of(deployment), {})[deployment] = spent
+            self._ids.append(deployment)
+            self._record_count += len(spent.records)
+        dropped = []
+        while self._record_count > MOST_RECORDS_OF_THE_DELETED:
+            name = name_of(oldest := self._ids.popleft())
+            records = self._by_name[name].pop(oldest).records
+            if not self._by_name[name]:
+                del self._by_name[name]
+            self._record_count -= len(records)
+            dropped += [(oldest, number) for number in records]
+        return dropped
+
+    def have(self, name: str, key: str) -> bool:
+        return any(key in spent for spent in self._by_name.get(name, {}).values())
+
+
+def name_of(deployment: str) -> str:
+    return deployment.rpartition("@")[0]
 
 
 def _traces_in(record: bytes) -> Iterator[bytes]:

@@ -27,6 +27,7 @@ from tasuki.writes.log import WriteLog
 from tasuki.writes.requests import Repeatable, WriteOutcome
 from tasuki.writes.saved_logs import ledger_values
 from tasuki.writes.sharded import ShardedLog
+from tasuki.writes.spent import KeysOfTheDeleted, name_of
 
 LONGEST_WAIT_S = 30.0
 _LOOK_EVERY_S = 0.2
@@ -141,6 +142,7 @@ class Writer:
 
         They are kept as long as other receipts.
         """
+        self._keys_of_the_deleted = KeysOfTheDeleted()
         self._owners: dict[int, DeploymentWrites] = {}
         self._plans: Mapping[str, ReleasePlan] = {}
         self._changing: dict[str, None] = {}
@@ -230,9 +232,9 @@ class Writer:
 
     def answer_of_a_predecessor(self, deployment: str, repeatable: Repeatable) -> WriteOutcome | None:
         """Find what a request wrote to a deleted deployment of the same name."""
-        name = deployment.rpartition("@")[0]
+        name = name_of(deployment)
         for writes in (*self._deployments.values(), *(each for _, each in self._deleted)):
-            if writes.id.rpartition("@")[0] == name and (earlier := writes.earlier_answer(repeatable)):
+            if name_of(writes.id) == name and (earlier := writes.earlier_answer(repeatable)):
                 return replace(earlier, is_a_predecessors=True)
         return None
 
@@ -241,7 +243,9 @@ class Writer:
 
         The time that it has waited here does not count, since `keeping_receipt` has held the receipt.
         """
-        if key in self.deployment(deployment).spent:
+        name = name_of(deployment)
+        namesakes = (self.deployment(deployment), *(w for _, w in self._deleted if name_of(w.id) == name))
+        if any(key in each.spent for each in namesakes) or self._keys_of_the_deleted.have(name, key):
             return True
         waited_s = self._situation.now_s - self._in_use_since_s.get(key, self._situation.now_s)
         if not age_s or age_s - waited_s + _AGE_MARGIN_S <= self._history_s:
@@ -276,7 +280,9 @@ class Writer:
             if gone.has_a_receipt_in_use:
                 self._deleted.append((situation.now_s, gone))
             else:
-                self._to_delete.update(dict.fromkeys(gone.receipt_keys()))
+                self._to_delete.update(gone.forget_receipts())
+                for each, number in self._keys_of_the_deleted.add(gone.id, gone.spent):
+                    self._to_delete[log.spent_key(each, number)] = None
         for name in dict.fromkeys((*self._to_look_at(situation, changed), *self._histories.large)):
             writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
             if len(generations) > 1 or writes.feeding.awaits_ended_routes:  # Only then do the reports matter.
@@ -325,11 +331,11 @@ class Writer:
         """Take in each deployment's releases and generations. Returns the deployments whose have changed."""
         earlier, self._plans, changed = self._plans, plans_of(situation.state), []
         for name in self._deployments.keys() - self._plans.keys() if earlier is not self._plans else ():
-            gone = self._deployments.pop(name)
+            gone, changes = self._deployments.pop(name).without_entries()
             self._in_use.pop(name, None)
             self._histories.forget(name, math.inf)
-            self._to_delete.update(dict.fromkeys(set(gone.all_keys()) - gone.receipt_keys()))
-            self._deleted.append((situation.now_s, gone.without_entries()))
+            self._to_delete.update(changes)
+            self._deleted.append((situation.now_s, gone))
             self._to_feed[name] = None
         for name, plan in sorted(differences(earlier, self._plans).items()):
             self._changing.pop(name, None)

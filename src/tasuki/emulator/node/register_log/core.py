@@ -52,7 +52,7 @@ class RegisterLog:
         self.ring = files.ring_in_memory()
         self._folder, self._sync_interval_s = folder, sync_interval_s
         self._name = secrets.token_bytes(files.NAME_BYTES)
-        self._is_in_use = self._has_files = self._is_ring_on_disk = False
+        self._is_in_use = self._has_files = self._is_ring_on_disk = self._is_closed = False
         self._syncer = Syncer(partial(self._write_out, syncs=True))
         self._sync_lock = threading.Lock()  # One thread at a time syncs the file, or replaces it.
         self._lock = threading.Lock()  # For all below, and for taking from the ring.
@@ -84,6 +84,7 @@ class RegisterLog:
         self._syncer.close()
         with self._lock:
             self._file = self._after_checkpoint = None
+            self._is_closed = True
 
     def finish(self) -> None:
         """Sync a last checkpoint. The caller holds the node's turn, and ends the process within it."""
@@ -195,7 +196,7 @@ class RegisterLog:
         """Move the ring's bytes to the file, and `more` behind them. Return how many that were."""
         with self._lock:
             start, content = read_ring(self.ring)
-            if content := content + more:
+            if (content := content + more) and not self._is_closed:
                 frame = files.frame(start, content)
                 if self._after_checkpoint is not None:
                     self._after_checkpoint.append(frame)
