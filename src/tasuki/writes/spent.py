@@ -76,7 +76,7 @@ class KeysOfTheDeleted:
 
 
 def name_of(deployment: str) -> str:
-    return deployment.rpartition("@")[0]
+    return deployment.partition("@")[0]
 
 
 def _traces_in(record: bytes) -> Iterator[bytes]:
