@@ -1,5 +1,7 @@
 # Receipts that wait for the disk
 
+Superseded by [gates that wait for the disk](gates-that-wait-for-the-disk.md), which mends the loss.
+
 **The problem.** A cluster's only machine lost power, and 150 register writes that packets had shown were undone. The status had not warned. A model that wrote none of the code found it.
 
 On one machine only the disk outlasts the power. So a packet that shows a write must wait until the write is synced, or the write can be lost. There is no third way.
@@ -25,5 +27,4 @@ At 600,000 packets a second these cores were overloaded with and without the pat
 - It costs two to four times the switches' cores for a stateful tenant. A standby that syncs from native code would cost less, but not change the first point.
 - A second machine gives the same safety with no disk on the path.
 
-**Instead** the status of each deployment with registers has `single_failure` for the only machine. Controllers' writes are synced before they are answered, as before. The loss stays a known issue, with an expected failure in
-`tests/emulator/node/test_power_loss.py`.
+**Instead** the status warned of the only machine, until the loss was mended.
