@@ -12,6 +12,7 @@ from tasuki.rollout import (
     Proposal,
     Receipt,
     Requester,
+    RoomJob,
     Submission,
     intent,
     maintenance_progress,
@@ -124,3 +125,11 @@ def test_a_version_for_which_another_has_moved_is_not_refused():
     cluster.until(lambda: cluster.release("a").switches != SPINES)
     cluster.change(intent.request_maintenance, "m", tuple(SPINES), "operator", allow_drops=False)
     assert not isinstance(cluster.answer(ticket), Refusal)
+
+
+def test_another_tenants_split_that_needs_the_same_room_is_worth_no_second_search(monkeypatch):
+    cluster, searches, search = FewLarge(blocks=15), [], RoomJob.run
+    cluster.other_split = cluster.release("a").build
+    monkeypatch.setattr(RoomJob, "run", lambda job, network: searches.append(job) or search(job, network))
+    assert isinstance(cluster.dry_run("b", cluster.build("b", "y", blocks=20)), Refusal)
+    assert len(searches) == 1

@@ -49,6 +49,8 @@ _REHEARSERS = 4
 """This many rehearsals can be under way and still leave a worker for each placement."""
 _MEMO_BYTES = {"prompt split": 512 << 20, "split": 256 << 20}
 """What a splitter's memos may take. A program of 400 tables with its rows takes about 20 MB."""
+_SOLVER_LIBRARIES = ("ortools.graph.python.max_flow", "ortools.linear_solver.pywraplp")
+"""Jobs import these when they first need them, which would add 0.1 s to some edit in each worker."""
 _MOST_OWNERS_NOTED = 1024
 _LARGE_FABRIC_SWITCHES = 200
 _TAKING_OVER_S = 1.5
@@ -101,7 +103,7 @@ class Workers:
         # `replace` makes a copy without the fabric's cached indexes.
         self._fabric = pickle.dumps(replace(fabric))
         self._context = multiprocessing.get_context("forkserver")
-        self._context.set_forkserver_preload([__name__, *preload])
+        self._context.set_forkserver_preload([__name__, *_SOLVER_LIBRARIES, *preload])
         self._members: set[_PoolMember] = set()
         self._alive: Counter[Kind] = Counter()
         self._idle: dict[Kind, list[_PoolMember]] = defaultdict(list)

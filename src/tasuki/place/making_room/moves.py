@@ -16,6 +16,7 @@ from dataclasses import replace
 
 from tasuki.fabric import sum_stage_use
 from tasuki.place.gate import gate
+from tasuki.place.making_room.bound import cannot_all_fit
 from tasuki.place.making_room.preemption import Preemption, Preemptor, Resource, RoomRequest, new_copies
 from tasuki.place.model import (
     TOLERANCE_MBPS,
@@ -44,8 +45,12 @@ def move_aside(
 ) -> list[Placed] | None:
     """Returns the moves of others in order, and last the chain's own placement."""
     mover = _Mover(preemptor, other_splits)
+    is_hopeless = cannot_all_fit(preemptor.network, chain, preemptor.bookings, fixed, other_splits)
     request = RoomRequest(chain, preemptor.bookings.release(chain.name), fixed)
     depths = _DEPTHS[: _PREEMPTIONS_PER_DEPLOYMENT * len(preemptor.bookings.placed)]
+    if is_hopeless:  # These tries only name the deployments in the way, for which other splits may be found.
+        mover.displace_for(request, [0] * len(depths))
+        return None
     return mover.steps if mover.unpin_for(request) or mover.displace_for(request, depths) else None
 
 

@@ -12,7 +12,7 @@ from functools import partial
 from itertools import islice
 
 from tasuki.errors import UnavailableError
-from tasuki.fabric import Refusal
+from tasuki.fabric import Needs, Refusal
 from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_for_giving_way
 from tasuki.rollout import intent
 from tasuki.rollout.admitting.candidates import Candidates, try_out
@@ -186,7 +186,8 @@ class RoomMaker:
             is_current = self._now().state.deployments.get(deployment.id, deployment).target == release.serial
             if not (is_current and isinstance(compiled, Compiled)):
                 continue
-            if not intent.lowers_the_mtu(release, compiled.build, self._now().fabric.mtu_bytes):
+            is_other = _needs_of(compiled.build) != _needs_of(release.build)
+            if is_other and not intent.lowers_the_mtu(release, compiled.build, self._now().fabric.mtu_bytes):
                 splits.append(compiled)
                 has_new_splits = True
         return has_new_splits
@@ -236,6 +237,10 @@ class RoomMaker:
         yield from until(lambda: has_moved() or self._now().now_s > deadline_s)
         if not has_moved():
             raise UnavailableError("Another deployment is still moving to make room. Try again shortly.")
+
+
+def _needs_of(build: Build) -> list[Needs]:
+    return [segment.needs for segment in build.chain.segments]
 
 
 def _release_at_rest(state: State, deployment: Deployment) -> Release | None:
