@@ -127,9 +127,9 @@ def test_a_version_for_which_another_has_moved_is_not_refused():
     assert not isinstance(cluster.answer(ticket), Refusal)
 
 
-def test_another_tenants_split_that_needs_the_same_room_is_worth_no_second_search(monkeypatch):
+def test_another_tenants_split_that_needs_the_same_room_is_not_searched_with(monkeypatch):
     cluster, searches, search = FewLarge(blocks=15), [], RoomJob.run
     cluster.other_split = cluster.release("a").build
     monkeypatch.setattr(RoomJob, "run", lambda job, network: searches.append(job) or search(job, network))
     assert isinstance(cluster.dry_run("b", cluster.build("b", "y", blocks=20)), Refusal)
-    assert len(searches) == 1
+    assert {job.other_splits.get("a", ()) for job in searches} == {()}
