@@ -25,7 +25,7 @@ def cannot_all_fit(
     fixed: Occupancy,
     other_splits: Mapping[str, Sequence[Chain]],
 ) -> bool:
-    """Say whether the chain and the other booked deployments are proven not to fit, in any of their splits."""
+    """Say whether the chain and the booked deployments are proven not to fit, in any of their splits."""
     own = _copies(chain, fewest_copies(chain, bookings.placed.get(chain.name)))
     choices = [[own]]
     for name, placed in bookings.placed.items():
