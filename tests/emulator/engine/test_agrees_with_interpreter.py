@@ -132,6 +132,14 @@ def test_the_engine_agrees_with_the_interpreter_on_strange_programs(batch):
         )
 
 
+@pytest.mark.parametrize("count", [3, 4, 7, 16])
+def test_lanes_whose_inputs_differ_in_length_each_get_their_own_crc(count):
+    hashing, random = p4.Calculation("crc32", (), with_payload=True), Random(count)
+    program = samples.running(p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(1 << 32)))
+    packets = [(1, samples.frame(rest=random.randbytes(size))) for size in random.sample(range(20), count)]
+    assert len(check_agreement(program, p4.load_entries({}, program), packets)) == count
+
+
 @pytest.mark.parametrize("seed", range(3 * EFFORT))
 @pytest.mark.usefixtures("every_engine")
 def test_the_engine_agrees_with_the_interpreter_on_every_construct(seed):
