@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -23,6 +24,7 @@ from tasuki.rollout.admitting.retries import Races
 from tasuki.rollout.rehearsing.rehearsal import rehearse_drain
 from tasuki.rollout.routing.router import route_job
 from tasuki.rollout.step_timing import StepTiming
+from tasuki.rollout.view.flaws import is_flawed
 from tasuki.rollout.view.jobs import ForSlice
 from tasuki.rollout.view.route_orders import RouteOrders
 from tests.rollout.scenario import Scenario, small_clos
@@ -112,7 +114,7 @@ def test_routes_are_ordered_again_only_if_one_of_their_own_switches_has_left_mea
     assert orders.order_lacking(
         [(release, job)],
         {},
-        cluster.situation.inevitable_failures,
+        partial(is_flawed, cluster.situation),
         cluster.situation.lost_with_their_switches,
     )
     [order] = orders.take_unsent()
@@ -124,7 +126,7 @@ def test_routes_are_ordered_again_only_if_one_of_their_own_switches_has_left_mea
             orders.order_lacking(
                 [(release, later)],
                 {},
-                cluster.situation.inevitable_failures,
+                partial(is_flawed, cluster.situation),
                 cluster.situation.lost_with_their_switches,
             )
             == is_ordered_again

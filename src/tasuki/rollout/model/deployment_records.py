@@ -270,7 +270,11 @@ class Release:
         expected = {SINGLE_FAILURE, *(warning.code for warning in self.placement.warnings)}
         if not single_failures(routing.warnings) <= single_failures(self.placement.warnings) | inevitable:
             return True
-        return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
+        unexpected = (warning for warning in routing.warnings if warning.code not in expected)
+        return bool(routing.stranded) or any(
+            each.code != "no_backup" or not inevitable.issuperset(f"switch {name}" for name in each.subjects)
+            for each in unexpected
+        )
 
     def warnings_on_acknowledgement(self, mtu_bytes: int) -> tuple[Reason, ...]:
         """What its tenant must hear at once: what is lost or left out, and which failures would stop it."""

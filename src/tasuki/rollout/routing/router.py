@@ -37,9 +37,11 @@ from tasuki.rollout.routing.harms import (
 )
 from tasuki.rollout.routing.sweeps import unswept_nodes
 from tasuki.rollout.routing.tags import allocate_tags
+from tasuki.rollout.view.flaws import has_a_weak_standby, is_flawed
 from tasuki.rollout.view.giving_up import is_given_up, is_gone
 from tasuki.rollout.view.jobs import ForJob, ForSlice, Procedure
 from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob, Routings
+from tasuki.rollout.view.route_orders import CouldGain
 from tasuki.rollout.view.situation import Situation
 
 MOST_BYTECODE_PPS = 10_000
@@ -95,7 +97,7 @@ class Router:
         """
         router = Router(lenders | _still_lent(situation, deployments), step, may_wait=may_wait)
         wanted = yield from router._jobs(situation, deployments)
-        jobs = [job for _, job in wanted if not situation.memory.orders.serving(job)]
+        jobs = [job for _, job in wanted if not situation.memory.orders.serving(job, _judge(situation))]
         if jobs:
             router._batch = RouteBatch(charges_of(situation.state, router._lenders), tuple(jobs))
             router._answers = yield ForJob(router._batch)
@@ -108,7 +110,7 @@ class Router:
         jobs = yield from router._jobs(situation, deployments)
         charges = charges_of(situation.state, router._lenders)
         return situation.memory.orders.order_lacking(
-            jobs, charges, situation.inevitable_failures, situation.lost_with_their_switches
+            jobs, charges, _judge(situation), situation.lost_with_their_switches
         )
 
     def _jobs(
@@ -307,12 +309,21 @@ class Router:
         )
         if ahead and job in self._batch.jobs and fits(_routing(ahead), before=self._batch.charges):
             return _routing(ahead)
-        order = situation.memory.orders.serving(job)
+        order = situation.memory.orders.serving(job, _judge(situation))
         if order and order.routing and fits(order.routing, before=order.charges):
             self._avoided[job.deployment] = order.job.outage.nodes | order.job.outage.draining
             return order.routing
         answers: Routings = yield ForJob(RouteBatch(charges, (job,)))
         return _routing(answers[job.deployment])
+
+
+def _judge(situation: Situation) -> CouldGain:
+    def could_gain(release: Release, routing: Routing) -> bool:
+        is_makeshift = bool(routing.cells_only) or 1 in map(len, routing.holders.values())
+        is_weak = is_makeshift and has_a_weak_standby(situation, release, routing)
+        return is_weak or is_flawed(situation, release, routing)
+
+    return could_gain
 
 
 def _routing(answer: Routing | Exception) -> Routing:
@@ -446,8 +457,7 @@ def _missing(
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.
-    is_flawed = release.is_flawed_on(routing, situation.inevitable_failures(release))
-    if is_makeshift or (is_flawed and not lacks_only_endpoints):
+    if is_makeshift or (is_flawed(situation, release, routing) and not lacks_only_endpoints):
         return away.union(hold_downs)
     usual = usual_nodes(situation, deployment.id, release)
     return (away & usual).union(link for link in hold_downs if link_ends(link) <= usual)

@@ -31,6 +31,7 @@ from tasuki.rollout.routing.harms import (
 from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.routing.phases import note_detour
 from tasuki.rollout.routing.router import Router, route_job, usual_nodes
+from tasuki.rollout.view.flaws import is_flawed
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
@@ -168,7 +169,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         return False
     if _is_only_passing_by(situation, current, release, back):
         return False
-    if release.is_flawed_on(current.routing, situation.inevitable_failures(release)) or current.borrows_from:
+    if is_flawed(situation, release, current.routing) or current.borrows_from:
         return True
     if situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation):
         return True

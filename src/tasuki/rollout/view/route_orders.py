@@ -22,6 +22,9 @@ _MOST_ORDERS = 3
 _KEPT_S = 2.0
 """An answer that no step has used for this long is no longer wanted, unless its wave awaits others."""
 
+CouldGain = Callable[[Release, Routing], bool]
+"""Says whether routes might be better for a switch that has come back."""
+
 
 @dataclass(slots=True)
 class RouteOrder:
@@ -31,7 +34,6 @@ class RouteOrder:
     job: RouteJob
     charges: Mapping[str, Occupancy]
     number: int
-    inevitable_failures: frozenset[str]
     lost: frozenset[str]
     """The racks whose flows no routes can help, and their switches."""
     wave: frozenset[str]
@@ -54,7 +56,7 @@ class RouteOrder:
             return True
         return any(warning.code == "no_path" for warning in routing.warnings)
 
-    def serves(self, job: RouteJob) -> bool:
+    def serves(self, job: RouteJob, could_gain: CouldGain) -> bool:
         """Say whether its routes could be a job's, had that been run before some switches came back."""
         routing, old, new = self.routing, self.job.outage, job.outage
         if routing is None or self.is_in_vain or old.links != new.links:
@@ -65,12 +67,7 @@ class RouteOrder:
             return False
         routing = self.release.excusing(routing, self.lost)
         is_anything_back = not old.nodes | old.draining <= new.nodes | new.draining
-        lacks_a_standby = job.chain.service.copies > 1 and (
-            bool(routing.cells_only) or 1 in map(len, routing.holders.values())
-        )
-        if is_anything_back and (
-            lacks_a_standby or self.release.is_flawed_on(routing, self.inevitable_failures)
-        ):
+        if is_anything_back and could_gain(self.release, routing):
             return False
         then, now = self.job.spare_sram, job.spare_sram
         if then and now and (then.racks, then.ending_racks) != (now.racks, now.ending_racks):
@@ -102,20 +99,22 @@ class RouteOrders:
     def under_way(self) -> set[str]:
         return {deployment for deployment, order in self._orders.items() if order.is_under_way}
 
-    def serving(self, job: RouteJob) -> RouteOrder | None:
+    def serving(self, job: RouteJob, could_gain: CouldGain) -> RouteOrder | None:
         order = self._orders.get(job.deployment)
-        return order if order and order.serves(job) else None
+        return order if order and order.serves(job, could_gain) else None
 
     def order_lacking(
         self,
         jobs: Collection[tuple[Release, RouteJob]],
         charges: Mapping[str, Occupancy],
-        inevitable_failures: Callable[[Release], frozenset[str]],
+        could_gain: CouldGain,
         lost: Callable[[Release], frozenset[str]],
     ) -> bool:
         """Order the routes that these jobs still lack. Say whether their decision should await any."""
         lacking = [
-            (release, job, self._orders.get(job.deployment)) for release, job in jobs if not self.serving(job)
+            (release, job, self._orders.get(job.deployment))
+            for release, job in jobs
+            if not self.serving(job, could_gain)
         ]
         answered = [order for _, _, order in lacking if order and not order.is_under_way]
         if not self.is_open or any(order.is_in_vain or order.number >= _MOST_ORDERS for order in answered):
@@ -130,7 +129,6 @@ class RouteOrders:
                     job,
                     charges,
                     earlier.number + 1 if earlier else 1,
-                    inevitable_failures(release),
                     lost(release),
                     wave,
                 )

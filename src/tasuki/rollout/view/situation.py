@@ -245,19 +245,6 @@ class Situation:
         hosts: tuple[tuple[str, ...], ...] = known[release]
         return hosts
 
-    def inevitable_failures(self, release: Release) -> frozenset[str]:
-        """Label the failures that take all of a rack's switches but those under maintenance.
-
-        No other switch that returns could let routes outlast them.
-        """
-        maintained, labels = self.state.under_maintenance(), set[str]()
-        for port in release.chain.service.ports if maintained else ():
-            uplinks = self.fabric.neighbours.get(port.endpoint, ())
-            if not maintained.isdisjoint(uplinks):
-                left = set(uplinks) - maintained
-                labels.update(each.label for each in self.fabric.risk_groups_of(left) if left <= each.nodes)
-        return frozenset(labels)
-
     def known_of_switches(self) -> dict[object, Any]:
         """Give a cache that lasts until a switch comes, goes, or changes its admin state or pipeline."""
         return known_while(self.state.nodes.stamp, self.observed.pipelines)
