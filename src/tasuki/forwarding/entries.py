@@ -183,23 +183,29 @@ def ordered_groups(
     The groups in `waiting` have no hops, and buffer packets that will come to such a `Run` in a later
     generation.
     """
-    groups_before: dict[NextHop, list[tuple[NextHop, int]]] = defaultdict(list)
+    groups_before: dict[NextHop, list[tuple[str, int, int]]] = defaultdict(list)
     ahead = []
     for node, of_node in entries.items():
         for index, entry in enumerate(of_node):
-            if isinstance(entry.action, Run) and entry.action.segment in stateful_segments:
-                ahead.append(NextHop(node, index))
-            # No `Run` lies behind a group to a port, of which there may be one for each pair of ports.
-            is_last = isinstance(entry.action, Run) and entry.action.segment == last_segment
-            for group in entry.groups.keys() & {PASS_PORT} if is_last else entry.groups:
-                for hop in entry.groups[group] if group != TO_STANDBY else ():
-                    groups_before[hop].append((NextHop(node, index), group))
+            groups, action = entry.groups, entry.action
+            if isinstance(action, Run):
+                if action.segment in stateful_segments:
+                    ahead.append(NextHop(node, index))
+                # No `Run` lies behind a group to a port, of which there may be one for each pair of ports.
+                if action.segment == last_segment:
+                    groups = {PASS_PORT: groups.get(PASS_PORT, ())}
+            for group, hops in groups.items():
+                for hop in hops if group != TO_STANDBY else ():
+                    groups_before[hop].append((node, index, group))
     found: dict[str, dict[int, tuple[int, ...]]] = {node: {} for node in entries}
     for at, group in waiting:
         found[at.node][at.entry] = (*found[at.node].get(at.entry, ()), group)
         ahead.append(at)
     while ahead:
-        for at, group in groups_before.pop(ahead.pop(), ()):
-            found[at.node][at.entry] = tuple(sorted({group, *found[at.node].get(at.entry, ())}))
-            ahead.append(at)
+        for node, index, group in groups_before.pop(ahead.pop(), ()):
+            if known := found[node].get(index):
+                found[node][index] = tuple(sorted({group, *known}))
+            else:
+                found[node][index] = (group,)
+                ahead.append(NextHop(node, index))
     return found

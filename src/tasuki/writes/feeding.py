@@ -43,6 +43,7 @@ from tasuki.rollout import (
     ports_at,
     still_carrying,
 )
+from tasuki.rollout.routing.vnis import places_of_release
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, WriteLog, tables_in
 from tasuki.writes.sharded import ShardedLog
 from tasuki.writes.suspects import SuspectWrites
@@ -344,14 +345,16 @@ class Feeding:
     def _follow_ports(self, situation: Situation, deployment: Deployment) -> None:
         """Take in the other deployments' routes that may still serve this one's ports."""
         state = situation.state
-        releases = filter(None, (state.release(deployment.serving), state.next_release(deployment)))
-        ports = {(p.endpoint, p.vni): p.port for each in releases for p in each.chain.service.host_ports}
-        for other, racks in others_routes_at(situation, deployment.id, set(ports)):
+        releases = list(filter(None, (state.release(deployment.serving), state.next_release(deployment))))
+        places = frozenset[tuple[str, int]]().union(*map(places_of_release, releases))
+        for other, racks in others_routes_at(situation, deployment.id, places):
             if not _can_carry_new_packets(situation, other):
                 continue
             self._ended.add(other.number)
             committed = [g for g in state.generations_of(other.deployment) if g.stage is not Stage.PENDING]
             if situation.observed.is_complete and all(is_cut_off(situation, r, committed) for r in racks):
+                services = (each.chain.service for each in releases)
+                ports = {(p.endpoint, p.vni): p.port for each in services for p in each.host_ports}
                 self._cut_off[other.number] = {port for (rack, _), port in ports.items() if rack in racks}
 
     @property
@@ -361,9 +364,10 @@ class Feeding:
     def _audience(self, generation: Generation, build: Build) -> _Audience:
         hosts: dict[tuple[str, int], _Host] = {}
         for node, entries in generation.routing.entries.items():
-            for run in (entry.action for entry in entries if isinstance(entry.action, Run)):
-                host = hosts.setdefault((node, run.segment), _Host(node, run.segment, run.segment > 0))
-                host.meets_stamped_packets |= run.earlier_passes > 0
+            for run in [entry.action for entry in entries if type(entry.action) is Run]:
+                if (node, run.segment) not in hosts:
+                    hosts[node, run.segment] = _Host(node, run.segment, run.segment > 0)
+                hosts[node, run.segment].meets_stamped_packets |= run.earlier_passes > 0
         log = self._log_for(build)
         is_lagging = generation.stage is Stage.PENDING and not log.is_empty
         joined_at = None if is_lagging else 0

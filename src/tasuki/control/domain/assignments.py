@@ -15,7 +15,8 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields
+from operator import attrgetter
 
 from tasuki.control.domain import messages
 from tasuki.control.domain.messages import FromLeader, PackedRoutes
@@ -28,6 +29,9 @@ _OFFER_EVERY_S = 0.5
 _OFFER_RARELY_S = 5.0
 _REMINDERS_AT_ONCE, _ROUNDS_OF_REMINDERS = 64, 12
 _NO_CONFIG = NodeConfig(boot="", revision=0)
+_all_but_the_routes = attrgetter(
+    *(each.name for each in fields(NodeConfig) if each.name not in ("revision", "routes", "commits"))
+)
 
 
 @dataclass(slots=True)
@@ -254,7 +258,7 @@ def _is_routine(sent: NodeConfig, config: NodeConfig, removed: Sequence[NodeRout
     Such a switch hears of a commit from its neighbours, as it spreads from the racks and the hosts. The room
     of closed routes is needed only by new routes, and the removal is then sent with them.
     """
-    if replace(config, revision=sent.revision, routes=sent.routes, commits=sent.commits) != sent:
+    if _all_but_the_routes(config) != _all_but_the_routes(sent):
         return False
     if any(each.generation not in sent.commits.get(each.deployment, ()) for each in removed):
         return False

@@ -336,7 +336,7 @@ def _copiers(generation: Generation) -> Mapping[str, bool]:
 def date_reports(situation: Situation, before: State, reporters: Iterable[str]) -> None:
     """Note beside an endpoint's or a copier's new report what the others had said, in case it is its last."""
     state, reports = situation.state, situation.observed.reports
-    copiers = _copiers(state.generations)
+    copiers, all_exits = _copiers(state.generations), dict[int, int]()
     for source in reporters:
         if source not in situation.fabric.endpoints and source not in copiers:
             continue
@@ -345,22 +345,31 @@ def date_reports(situation: Situation, before: State, reporters: Iterable[str]) 
             continue
         dates = dict(tally.elsewhere)
         for number in reports[source].generations.keys() & state.generations.keys():
-            dates[number] = _elsewhere(before, state.generations[number], source)
+            generation = state.generations[number]
+            if number not in all_exits:
+                all_exits[number] = _all_exits(before, generation)
+            dates[number] = _elsewhere(before, generation, source, all_exits[number])
         if dates != tally.elsewhere:
             state.tallies[source] = structs.replace(tally, elsewhere=dates)
 
 
-def _elsewhere(state: State, generation: Generation, source: str) -> Elsewhere:
-    """Look only at the few nodes where packets have left, and at the source's neighbours."""
-    number, routing, tallies = generation.number, generation.routing, state.tallies
-    exits = received = 0
-    for node in routing.copiers.union(_nodes_with_exits(tallies).get(number, ())):
-        if node != source and node in routing.entries and (tally := tallies.get(node)):
-            exits += _exits_at(tally, generation, node)
-    for node in _neighbours_on(routing).get(source, ()):
+def _elsewhere(state: State, generation: Generation, source: str, all_exits: int | None = None) -> Elsewhere:
+    """`all_exits` may be given, so that a generation's many sources do not each add them up."""
+    number, tallies = generation.number, state.tallies
+    exits, received = _all_exits(state, generation) if all_exits is None else all_exits, 0
+    if source in generation.routing.entries and source in tallies:
+        exits -= _exits_at(tallies[source], generation, source)
+    for node in _neighbours_on(generation.routing).get(source, ()):
         if node != source and (tally := tallies.get(node)) and number in tally.admitted:
             received += tally.admitted[number].get(source, 0)
     return Elsewhere(exits, received)
+
+
+def _all_exits(state: State, generation: Generation) -> int:
+    """Look only at the nodes where packets have left."""
+    routing, tallies = generation.routing, state.tallies
+    nodes = routing.copiers.union(_nodes_with_exits(tallies).get(generation.number, ()))
+    return sum(_exits_at(tallies[n], generation, n) for n in nodes if n in routing.entries and n in tallies)
 
 
 def _update_exits(

@@ -85,17 +85,19 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
     if is_overdue and not _is_ready(situation, pending):
         return True
-    for node in pending.routing.entries.keys() - pending.invited:
-        progress = situation.progress(node, pending)
-        if not situation.up(node) or (progress and progress.cut):
-            return True
+    observed, nodes = situation.observed, pending.routing.entries.keys() - pending.invited
+    if not observed.down.keys().isdisjoint(nodes) or not observed.reports.keys() >= nodes:
+        return True
+    progress = (situation.progress(node, pending) for node in nodes)
+    if pending.number in observed.troubled and any(each and each.cut for each in progress):
+        return True
     loading = early_routes.still_loading(situation, pending)
     if loading and not can_wait_for_an_outage(situation, deployment):
         return True
     needed = (pending.routing.lasting | pending.loading) - pending.invited - loading
-    return not all(map(situation.in_service, needed)) or early_routes.has_a_rejected_pipeline(
-        situation, pending
-    )
+    is_any_away = not state.nodes.out_of_service.keys().isdisjoint(needed)
+    is_any_away |= not all(map(situation.up, needed - nodes))
+    return is_any_away or early_routes.has_a_rejected_pipeline(situation, pending)
 
 
 def _is_ready(situation: Situation, pending: Generation) -> bool:

@@ -57,11 +57,12 @@ def _has_closed_its_ports(situation: Situation, rack: str, closed: Generation) -
 def vnis_of(state: State, generation: Generation) -> frozenset[tuple[str, int]]:
     """Return each rack and VNI at which hosts' packets enter a generation, or the routes it stands for."""
     release = state.release(generation.release)
-    return generation.ended_vnis | _places_of_release(release) if release else generation.ended_vnis
+    places = places_of_release(release) if release else frozenset()
+    return places | generation.ended_vnis if generation.ended_vnis else places
 
 
 @cached_while_alive
-def _places_of_release(release: Release) -> frozenset[tuple[str, int]]:
+def places_of_release(release: Release) -> frozenset[tuple[str, int]]:
     return frozenset(_places_of(release.chain.service))
 
 
