@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from tasuki.fabric import Reason
-from tasuki.rollout.view.setbacks import Scope, may_retry, note_failure
+from tasuki.rollout.view.setbacks import SearchScope, may_retry, note_failure
 from tests.rollout.scenario import Scenario, small_clos
 
 
@@ -14,7 +14,7 @@ class Failing:
         self.cluster = Scenario(small_clos(pods=3))
         self.cluster.deploy("a", "x", racks=(0, 1))
         self.cluster.deploy("b", "x", racks=(-1, -2))
-        self._scope = Scope([self.cluster.deployment("a").id])
+        self._scope = SearchScope([self.cluster.deployment("a").id])
         reasons = (Reason("no_path", "", subjects=subjects),)
         failure = note_failure(self.cluster.situation, None, self._scope, reasons)
         self._failure = replace(failure, first_s=failure.last_s - 20)

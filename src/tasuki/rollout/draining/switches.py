@@ -22,7 +22,7 @@ from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
 from tasuki.rollout.view.memory import Setback
-from tasuki.rollout.view.setbacks import Scope, may_retry, note_failure
+from tasuki.rollout.view.setbacks import SearchScope, may_retry, note_failure
 from tasuki.rollout.view.situation import Situation
 
 
@@ -229,11 +229,11 @@ def may_try_draining(situation: Situation, switch: str, earlier: Setback | None)
     return may_retry(situation, earlier, _scope(situation, switch), after_s=situation.policy.retry_drain_s)
 
 
-def _scope(situation: Situation, switch: str) -> Scope:
+def _scope(situation: Situation, switch: str) -> SearchScope:
     """A drain names its switch, the neighbours that are away, and the deployments with copies on it."""
     state = situation.state
     away = state.nodes.out_of_service.keys() & situation.fabric.neighbours.get(switch, ())
-    return Scope(wanting(state, switch), (switch, *away))
+    return SearchScope(wanting(state, switch), (switch, *away))
 
 
 def mark_blocked(

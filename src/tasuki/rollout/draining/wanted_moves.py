@@ -15,7 +15,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest, spares
 from tasuki.rollout.routing.drain_plan import flips_before_it_moves
 from tasuki.rollout.view.misfits import misfits
-from tasuki.rollout.view.setbacks import Scope, facts_of_all, may_retry
+from tasuki.rollout.view.setbacks import SearchScope, facts_of_all, may_retry
 from tasuki.rollout.view.situation import Situation
 
 
@@ -246,6 +246,6 @@ def may_try_moving(situation: Situation, deployment: str, move: ReleaseMove) -> 
     return may_retry(situation, earlier, scope_of_a_move(situation, move), after_s=policy.retry_move_s)
 
 
-def scope_of_a_move(situation: Situation, move: ReleaseMove) -> Scope:
+def scope_of_a_move(situation: Situation, move: ReleaseMove) -> SearchScope:
     """A placement may use any room, so it names all deployments."""
-    return Scope(inputs=(facts_of_all(situation), move.avoid))
+    return SearchScope(inputs=(facts_of_all(situation), move.avoid))

@@ -35,7 +35,7 @@ from tasuki.rollout.view.flaws import is_flawed
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
-from tasuki.rollout.view.setbacks import Scope, may_retry, note_failure
+from tasuki.rollout.view.setbacks import SearchScope, may_retry, note_failure
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -244,12 +244,12 @@ def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
     )
 
 
-def _scope(situation: Situation, deployment: Deployment) -> Scope:
+def _scope(situation: Situation, deployment: Deployment) -> SearchScope:
     """A search for routes also names the nodes that they would usually take, and are away."""
     serial = release_to_run(situation, deployment)
     release = situation.state.release(serial)
     usual = usual_nodes(situation, deployment.id, release) if release else set()
-    return Scope([deployment.id], usual.intersection(situation.state.nodes.out_of_service), serial)
+    return SearchScope([deployment.id], usual.intersection(situation.state.nodes.out_of_service), serial)
 
 
 def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> Procedure[None]:

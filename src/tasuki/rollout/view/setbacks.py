@@ -23,7 +23,7 @@ _SHARE_OF_THE_WAIT_SO_FAR = 0.25
 """If only others have changed, a search is put off for this share of the time since its first failure."""
 
 
-class Scope(NamedTuple):
+class SearchScope(NamedTuple):
     """What a search is about. `inputs` are any further values that it starts from."""
 
     deployments: Iterable[str] = ()
@@ -32,7 +32,7 @@ class Scope(NamedTuple):
 
 
 def note_failure(
-    situation: Situation, earlier: Setback | None, scope: Scope, reasons: tuple[Reason, ...]
+    situation: Situation, earlier: Setback | None, scope: SearchScope, reasons: tuple[Reason, ...]
 ) -> Setback:
     now_s = situation.now_s
     return Setback(_facts(situation, scope, reasons), reasons, earlier.first_s if earlier else now_s, now_s)
@@ -41,7 +41,7 @@ def note_failure(
 def may_retry(
     situation: Situation,
     earlier: Setback | None,
-    scope: Scope,
+    scope: SearchScope,
     *,
     after_s: float,
     back_off_s: float = math.inf,
@@ -74,7 +74,7 @@ def facts_of_all(situation: Situation) -> object:
     )
 
 
-def _facts(situation: Situation, scope: Scope, reasons: tuple[Reason, ...]) -> Facts:
+def _facts(situation: Situation, scope: SearchScope, reasons: tuple[Reason, ...]) -> Facts:
     state, observed = situation.state, situation.observed
     failures = frozenset(observed.down), observed.dead, observed.with_cells, frozenset(state.hold_downs)
     drains = state.under_maintenance(), state.may_drop(), state.given_up(), situation.switches_to_avoid()
