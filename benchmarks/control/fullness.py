@@ -35,6 +35,7 @@ from tasuki.control.compiling.request import ParsedRequest, read_request
 from tasuki.control.persistence import ledger
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.place import Placement
 from tasuki.rollout import (
     DEFAULT_POLICY,
     Compiled,
@@ -78,7 +79,7 @@ class FullFabric(Cluster):
         self._impossible = json.loads((folder / "expect.json").read_bytes())["refused_edits"]
         self._above_witness_bytes = [0]
         self._waiting: dict[int, TimedEdit] = {}
-        self._timed_s = 0.0
+        self._timed_s, self._on_one_copy = 0.0, 0
         fabric = load_fabric((folder / "fabric.json").read_bytes())
         tick_s = max(
             policy.tick_s, self.outage_s / TICKS_IN_AN_OUTAGE
@@ -112,6 +113,7 @@ class FullFabric(Cluster):
         else:
             kind, (outcome, took_s) = "place and rehearse", super()._solve(ticket, job)
         if edit := self._waiting.get(ticket):
+            self._note(f"{edit.name} JOB {_name_of(job)} {took_s:.2f} s: {_in_short(outcome)}")
             edit.job, edit.job_ends_s = kind, self.now_s + took_s
         return outcome, took_s
 
@@ -119,6 +121,7 @@ class FullFabric(Cluster):
         due = {ticket: edit for ticket, edit in self._waiting.items() if edit.due_s <= self.now_s}
         for edit in filter(lambda each: each.cause, due.values()):
             edit.spent_s[edit.cause] += self.now_s - self._timed_s
+        self.spent_s["segments on one copy"] += self._on_one_copy * (self.now_s - self._timed_s)
         self._timed_s = self.now_s
         super()._turn()
         for ticket, edit in due.items():
@@ -152,6 +155,8 @@ class FullFabric(Cluster):
         for event in filter(None, map(after.events.get, range(before.serial + 1, after.serial + 1))):
             self.counts["reprogrammings"] += event.kind == "reprogrammed"
             self._note(f"{event.deployment or ''} {event.message} {' '.join(event.switches)}")
+        serving = filter(None, map(after.current, after.deployments))
+        self._on_one_copy = sum(len(hosts) == 1 for generation in serving for hosts in generation.hosts)
         relaid = (
             before.releases.get(serial)
             for serial, each in differences(before.releases, after.releases).items()
@@ -243,7 +248,7 @@ class FullFabric(Cluster):
         """Say what has been spent since the last call."""
         costs = [
             f"{self.counts[kind]} {kind}"
-            for kind in ("generations", "reprogrammings", "carvings", "relayouts")
+            for kind in ("generations", "detours", "reprogrammings", "carvings", "relayouts")
         ]
         costs += [f"{kind} {spent_s:.1f} s" for kind, spent_s in self.spent_s.items()]
         self.counts.clear()
@@ -269,10 +274,25 @@ class FullFabric(Cluster):
         )
 
 
+def _name_of(job: Job) -> str:
+    work = getattr(job, "work", None)
+    return work.func.__name__ if isinstance(work, partial) else type(job).__name__
+
+
+def _in_short(outcome: object) -> str:
+    if isinstance(outcome, Placement):
+        return " | ".join(
+            " ".join(copy.switch + "*" * bool(copy.evicts) + "(late)" * copy.late for copy in row)
+            for row in outcome.copies
+        )
+    return outcome.reasons[0].message if isinstance(outcome, Refusal) else type(outcome).__name__
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("workload", type=Path, help="a folder that `tasuki workload full-...` wrote")
     parser.add_argument("--edits", type=int, default=300)
+    parser.add_argument("--at-once", type=int, default=1000, metavar="N", help="first versions in a burst")
     parser.add_argument("--gap", type=float, default=2, help="seconds between them, on average")
     parser.add_argument("--drain", metavar="CASE", nargs="*", default=["random"])
     parser.add_argument("--drained-for", type=float, default=0, metavar="S", help="after each grant")
@@ -290,7 +310,9 @@ def main() -> None:
     if options.start and options.start.exists():
         cluster.resume_from(options.start)
     else:
-        play("first versions", sorted((options.workload / "deployments").iterdir()), 0)
+        files = sorted((options.workload / "deployments").iterdir())
+        for first in range(0, len(files), options.at_once):
+            play("first versions", files[first : first + options.at_once], 0)
         if options.start:
             cluster.save_to(options.start)
     cluster.take_costs()

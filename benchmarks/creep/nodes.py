@@ -73,12 +73,10 @@ class InstantNodes:
                 progress[routes.generation] = Progress(Phase.INSTALLED if last.reprogramming else Phase.READY)
             elif routes.generation in last.generations:
                 is_open = routes.generation == commits[-1] and name in routing.lasting
-                progress[routes.generation] = replace(
-                    last.generations[routes.generation],
-                    phase=Phase.AWAKE if is_open else Phase.CLOSED,
-                    confirmed=held,
-                    left_for=config.leaving.get(routes.generation, 0),
-                    is_unloaded=last.reprogramming,
+                old, phase = last.generations[routes.generation], Phase.AWAKE if is_open else Phase.CLOSED
+                is_as_before = (old.phase, old.confirmed) == (phase, held)
+                progress[routes.generation] = (
+                    old if is_as_before else replace(old, phase=phase, confirmed=held)
                 )
         kept = {each: last.registers[each] for each in config.kept_registers & last.registers.keys()}
         registers = _holdings(name, map(state.generations.__getitem__, progress), kept)

@@ -27,7 +27,7 @@ def workload(
         str,
         typer.Argument(
             help="tiny, small, medium, mixed, wan, kestrel, crowd, giant, planted-clos, planted-wan,"
-            " full-small, full-clos, full-shared, full-packed, full-mixed or full-wan."
+            " full-small, full-clos, full-shared, full-packed, full-unequal, full-mixed or full-wan."
         ),
     ],
     out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],

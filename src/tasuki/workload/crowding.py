@@ -14,7 +14,7 @@ from tasuki.fabric import Fabric, needs_of
 from tasuki.place import Network, Placed, first_limits
 from tasuki.workload.families import Family, FamilyTenant, FamilyVersion
 from tasuki.workload.greedy import GreedyPlacer
-from tasuki.workload.sizing import Sizes, Sizing, draw_sizes, redraw_sizes, resized, spread_over
+from tasuki.workload.sizing import Sizes, Sizing, draw_sizes, handed_down, redraw_sizes, resized, spread_over
 
 _SWING = 0.01
 """Edits keep the fabric within about this share of all SRAM below the fill."""
@@ -106,6 +106,8 @@ class _Crowding:
         if program is not resident.program:
             swells = self._random.uniform(0, _SWING) < self._fill - self._share()
             model = first_limits(self._network, resident.tenant.service).model
+            if resident.tenant.reworks:
+                sizes = handed_down(sizes, program)
             sizes = redraw_sizes(sizes, model, self._random, swells=swells)
         return self._admit(resident, program, sizes)
 

@@ -1,6 +1,7 @@
 """Writes a workload folder. A preset, a family and a seed always give the same bytes."""
 
 import itertools
+import math
 import multiprocessing
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -78,10 +79,18 @@ def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Family
 
 def _draw_one_tenant(preset: Preset, fabric: Fabric, random: Random, number: int) -> FamilyTenant:
     pps = preset.pps / preset.deployments * random.lognormvariate(0, 0.6)
-    service = _draw_service(fabric, 100 * (number + 1), pps, random)
-    return FamilyTenant(
-        f"tenant-{number:03}", service, random.randint(*preset.tables), (), random.getrandbits(64)
-    )
+    name, first_vni = f"tenant-{number:03}", 100 * (number + 1)
+    if preset.most_ports is None:
+        service = _draw_service(fabric, first_vni, pps, random)
+        return FamilyTenant(name, service, random.randint(*preset.tables), (), random.getrandbits(64))
+    tables = _log_uniform(*preset.tables, random)
+    ports = min(_log_uniform(2, preset.most_ports, random) for _ in range(2))
+    service = _draw_service(fabric, first_vni, pps, random, ports)
+    return FamilyTenant(name, service, tables, (), random.getrandbits(64), reworks=True)
+
+
+def _log_uniform(least: int, most: int, random: Random) -> int:
+    return round(least * math.pow(most / least, random.random()))
 
 
 def _draw_edits(tenants: int, preset: Preset, random: Random) -> list[tuple[int, ...]]:
@@ -120,9 +129,9 @@ def _plant_tenants(
     return planted.fabric, tenants
 
 
-def _draw_service(fabric: Fabric, first_vni: int, pps: float, random: Random) -> Service:
+def _draw_service(fabric: Fabric, first_vni: int, pps: float, random: Random, count: int = 0) -> Service:
     """The first port talks to each of the others, and some of them answer."""
-    racks = random.sample(list(fabric.endpoints), min(len(fabric.endpoints), random.randint(2, 4)))
+    racks = random.sample(list(fabric.endpoints), min(len(fabric.endpoints), count or random.randint(2, 4)))
     ports = tuple(Port(number, rack, first_vni + number) for number, rack in enumerate(racks, 1))
     pairs = [(1, port.port) for port in ports[1:]]
     pairs += [(target, source) for source, target in pairs if random.random() < 0.5]

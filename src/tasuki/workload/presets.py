@@ -33,6 +33,8 @@ class Preset:
     fill: float | None = None
     sizing: Sizing = field(default_factory=Sizing)
     family: str = DEFAULT_FAMILY
+    most_ports: int | None = None
+    """With a `fill`, this makes tenants unequal: most have few tables and ports, and a few have many."""
 
 
 def _medium(_: Random) -> Fabric:
@@ -74,6 +76,7 @@ PRESETS: Mapping[str, Preset] = {
     "full-clos": _full(_full_clos),
     "full-shared": _shared(0.8),
     "full-packed": _shared(0.86),
+    "full-unequal": replace(_shared(0.8), tables=(14, 700), most_ports=48),
     "full-mixed": _full(lambda random: mixed(_medium(random), random)),
     "full-wan": _full(lambda random: wan(40, random, model=_SLOW)),
     "kestrel": Preset(_kestrel, 60, (50, 400), 3_000_000, 360),

@@ -62,6 +62,14 @@ def redraw_sizes(sizes: Sizes, model: SwitchModel, random: Random, *, swells: bo
     return {**sizes, **changed}
 
 
+def handed_down(sizes: Sizes, program: p4.Program) -> Sizes:
+    """Give the sizes of tables that the program has lost to the tables that have no size yet."""
+    names = _resizable(program)
+    lost = [blocks for name, blocks in sizes.items() if name not in names]
+    heirs = dict(zip((name for name in names if name not in sizes), lost, strict=False))
+    return {name: blocks for name, blocks in sizes.items() if name in names} | heirs
+
+
 def spread_over(program: p4.Program, blocks: int) -> Sizes:
     """Return equal sizes for the tables, which come to at least `blocks` blocks."""
     names = _resizable(program)

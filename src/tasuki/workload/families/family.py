@@ -18,6 +18,7 @@ class FamilyTenant:
     `edits` are the positions of its edits among all tenants'.
 
     `route` is the switches along which its demand is known to be served, where a family has planted any.
+    A tenant that `reworks` its program also renames tables, reorders them, or writes it anew.
     """
 
     name: str
@@ -26,6 +27,7 @@ class FamilyTenant:
     edits: tuple[int, ...]
     seed: int
     route: tuple[str, ...] = ()
+    reworks: bool = False
 
 
 @dataclass(frozen=True, slots=True)

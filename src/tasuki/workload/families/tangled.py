@@ -28,6 +28,7 @@ _TOPIC_TABLES = (6, 26)
 _SHARED_VALUES = 9
 _MOST_PENDING = 5
 _HIT_RATE = 0.7
+_SHARE_OF_REWORKS = 0.5
 _REWRITTEN = (Field("ipv4", "src"), Field("ipv4", "dscp"), Field("udp", "dst"), headers.DST_MAC)
 _MATCHED = (*_REWRITTEN, Field("ipv4", "dst"), Field("udp", "src"))
 _WORDS = tuple(Field("record", name) for name in records.RECORD_LAYOUT if name != "count")
@@ -45,7 +46,10 @@ def versions(tenant: FamilyTenant, _: Fabric, random: Random, *, guarded: bool) 
         salts[_SIGNATURE] = random.getrandbits(32)
         entries = learn_entries(program, flows, seed=tenant.seed, salts=salts, hit_rate=_HIT_RATE)
         yield FamilyVersion(program, entries, packets, records.COUNT_AT if stateful else None)
-        if random.random() < SHARE_OF_ENTRY_EDITS:
+        if tenant.reworks and random.random() < _SHARE_OF_REWORKS:
+            body = author.reworked(body, stateful=stateful)
+            program = author.program(body, guarded=guarded)
+        elif random.random() < SHARE_OF_ENTRY_EDITS:
             salts = resalted(salts, program, random)
         else:
             body = author.edit(body)
@@ -94,6 +98,24 @@ class _TangleAuthor:
         size = chosen.max_size * 2 if chosen.max_size < 4096 else chosen.max_size // 2
         resized = replace(chosen, max_size=size)
         return control.rewrite(body, lambda step: AppliedRows(resized) if step.table is chosen else step)
+
+    def reworked(self, body: Block, *, stateful: bool) -> Block:
+        """Renames a third of the tables, swaps some neighbours, or writes as many tables anew."""
+        random, steps = self._random, list(body)
+
+        def renamed(step: AppliedRows) -> AppliedRows:
+            keeps_its_name = not step.table.keys or random.randrange(3)
+            return step if keeps_its_name else AppliedRows(replace(step.table, name=self._name("renamed")))
+
+        match random.choice(("rename", "reorder", "rewrite")):
+            case "rename":
+                return control.rewrite(body, renamed)
+            case "reorder":
+                for place in random.sample(range(1, len(steps)), len(steps) // 5):
+                    steps[place - 1], steps[place] = steps[place], steps[place - 1]
+                return tuple(steps)
+        self._shared.clear()
+        return self.body(len(body) + 2, stateful=stateful)
 
     def program(self, body: Block, *, guarded: bool) -> p4.Program:
         if guarded:
