@@ -8,6 +8,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     GENERATIONS,
     SINGLE_FAILURE,
+    Load,
     Outage,
     Placement,
     Routing,
@@ -58,11 +59,7 @@ class DrainRehearsal(FabricAtRest):
         spare_load: dict[tuple[str, str], float] = defaultdict(float)
         for link, mbps in (item for each in moving for item in each.routes.spare_load.items()):
             spare_load[link] += mbps
-        backups_suffice = all(
-            _has_backups(each) and self._are_roomy(each.routes.spare_load, room, spare_load)
-            for each in moving
-        )
-        to_route = [] if backups_suffice else moving
+        to_route = [] if self._is_sure_to_work(switch, moving, room, crossing, spare_load) else moving
         # Flows with no demand cross no link on paper, and may still be cut off.
         in_doubt = [
             each for each in crossing if not (_has_backups(each) or carries_through(each.routes, switch))
@@ -78,6 +75,25 @@ class DrainRehearsal(FabricAtRest):
                 return ()
             reasons = found.reasons
         return reasons
+
+    def _is_sure_to_work(
+        self, switch: str, moving: list[Posture], given: Charges, crossing: list[Posture], spare_load: Load
+    ) -> bool:
+        """Say whether all that must move have a way round a switch with ample room, and need no step.
+
+        A deployment's backups are such a way. Only the others are routed, which is seldom more than the one
+        that rolls out.
+        """
+        links = [link for each in moving if _has_backups(each) for link in each.routes.spare_load]
+        if not self._are_roomy(links, given, spare_load):
+            return False
+        if not (unproven := [each for each in moving if not _has_backups(each)]):
+            return True
+        room = self._holding(given, crossing)
+        found = self._detours(switch, unproven, room, ())
+        if isinstance(found, Refusal) or any(each.without_bypasses for each in found):
+            return False
+        return self._are_roomy([*links, *(link for each in found for link in each.load)], room, spare_load)
 
     def _holding(self, given: Charges, postures: list[Posture]) -> Charges:
         """Return a copy of `given`, in which these postures hold their room until they have left it."""
