@@ -333,8 +333,12 @@ class Occupancy:
     busy: frozenset[str] = frozenset()
     disturbed: frozenset[str] = frozenset()
     """The switches that some deployment crosses which would now need a detour, and at rest would not."""
-    twins: Mapping[str, set[str]] = field(default_factory=dict)
-    """On a crowded fabric, the switches that hold the only other copy of some segment on each switch."""
+    away: frozenset[str] = frozenset()
+    """The switches that are being emptied or reprogrammed, or are to go in one wave with the new copies."""
+    alternatives: Mapping[str, list[frozenset[str]]] = field(default_factory=dict)
+    """Where no pool can be counted on: the sets of each other's backups that each switch is in."""
+    detour_nodes: Mapping[str, int] = field(default_factory=dict)
+    """Where no pool can be counted on: the nodes that would get new routes if a switch were loaded."""
     loaded: Mapping[str, list[str]] = field(default_factory=dict)
     """By segment, the stale switches that hold it or are being loaded with it, and need no further outage."""
     unloaded: frozenset[tuple[str, str]] = frozenset()

@@ -115,7 +115,8 @@ def search(
     if site.must_save_switches and (compact := _take_neighbours_along(site, seed, effort)):
         return keeping_switches_open(site, next(views_to_try(site)), compact, effort)
     gentle = _place_keeping_backups(site, seed, effort, loosely=loosely)
-    if gentle and not single_failures(gentle.warnings):
+    had = single_failures(site.serving[1].warnings) if site.serving else ()
+    if gentle and single_failures(gentle.warnings).issubset(had):
         return gentle
     found = _search_anywhere(
         site, seed, effort, loosely=loosely, thorough=thorough and not gentle, may_repack=may_repack

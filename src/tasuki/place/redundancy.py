@@ -148,6 +148,11 @@ def cut_switches_to_last_two(network: Network, chain: Chain, placement: Placemen
     return found
 
 
+def awaits_a_return(group: frozenset[str], away: Set[str], returning: Set[str]) -> bool:
+    """Say whether to take one more of some `alternatives` costs a last backup until others are back."""
+    return len(group - away) <= 2 and not group.isdisjoint(returning)
+
+
 def last_two(groups: Iterable[Collection[str]], away: Set[str]) -> frozenset[str]:
     """Return the switches whose outage would leave one of some `alternatives` with no backup."""
     left = (frozenset(group).difference(away) for group in groups)

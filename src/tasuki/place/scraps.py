@@ -102,10 +102,14 @@ def _scrap_for(
         return None
     # Each switch's free room as a share of a switch, for tables that need the resources in these proportions.
     proportions = needed[needed > 0] / needed.max()
-    shares = _USABLE_SHARE * usable * ((room.free / whole)[:, needed > 0] / proportions).min(axis=1)
+    free = room.free_after_evictions()
+    shares = _USABLE_SHARE * usable * ((free / whole)[:, needed > 0] / proportions).min(axis=1)
     has_a_choice = not idle_share_is_low(int(site.empty.sum()), site.network.census.switches)
     for share in _LARGE_SHARES_OF_A_SWITCH + (() if has_a_choice else _SMALL_SHARES_OF_A_SWITCH):
-        if share * np.maximum(0, shares // share).sum() >= choice * needed.max():
+        # Nobody contests the room that the deployment's own segments leave, and pieces of any size fill it.
+        own = np.where(shares >= share, shares - share / 2, 0)[site.vacated].sum()
+        others = share * np.maximum(0, shares // share)[~site.vacated].sum()
+        if own + others / choice >= needed.max():
             break
     else:
         return None
@@ -118,7 +122,7 @@ def _scrap_for(
         stages = free_room(site.model(switch), site.occupancy.stages.get(switch, ()))
         depths.append(sum(1 for stage in stages if stage.tables and stage[scarcest]))
     depth = max(1, min(model.stages, int(np.median(depths))))
-    amounts = np.minimum(whole, _USABLE_SHARE * np.median(room.free[scraps], axis=0))
+    amounts = np.minimum(whole, _USABLE_SHARE * np.median(free[scraps], axis=0))
     amounts[scarcest] = share * whole[scarcest]
     tables, sram_blocks, tcam_blocks, arrays = np.ceil(amounts / depth).astype(int).tolist()
     return replace(

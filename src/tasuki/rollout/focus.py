@@ -21,7 +21,9 @@ def changing(situation: Situation) -> frozenset[str]:
     memory = situation.memory
     do_detours_hinder = bool(memory.awaiting_rest or memory.routes)
     outlived = filter(None, map(situation.state.generations.get, situation.observed.outlived))
-    return memory.drain_plan.to_detour.union(memory.routes, (each.deployment for each in outlived)).union(
+    leaving = situation.state.generations.on(*situation.claimed_for_loading())
+    renewing = (each.deployment for each in (*outlived, *leaving))
+    return memory.drain_plan.to_detour.union(memory.routes, renewing).union(
         plan.deployment.id
         for plan in unsettled(situation.state)
         if do_detours_hinder or not plan.is_steady or plan.deployment.id in memory.orders

@@ -4,8 +4,6 @@ It is level-triggered. It looks only at how things are, and never at how they ca
 a crash is therefore the same as carrying on.
 """
 
-from collections import defaultdict
-
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.rollout.counts import accounts, counters, last_counts, losses, settlement
 from tasuki.rollout.draining import switches
@@ -26,7 +24,7 @@ from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.schedule import Schedule
 from tasuki.rollout.routing.sweeps import sweep
-from tasuki.rollout.view import clock, giving_up
+from tasuki.rollout.view import arrivals, clock, giving_up
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 
@@ -94,6 +92,8 @@ def _roll_out(situation: Situation, *, has_news: bool, has_laid_repairs: bool) -
     now and then, and must do all that it can in that step, so it waits for its routes.
     """
     memory, is_repairing = situation.memory, _is_repairing(situation)
+    if arrivals.is_a_crowd_arriving(situation):
+        memory.detoured_s = situation.now_s
     gives_way = is_repairing and (_gives_way(situation, has_laid_repairs=has_laid_repairs) or has_news)
     memory.orders.is_open = gives_way or not is_repairing
     if gives_way:
@@ -199,7 +199,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Procedure[dic
     The deployments with the oldest routes go first.
     """
     state = situation.state
-    waiting = _first_versions_that_wait(situation) | restarts.awaiting_a_rack(situation)
+    waiting = arrivals.awaiting_routes(situation) | restarts.awaiting_a_rack(situation)
     needs = {}
     for deployment in sorted(
         situation.in_focus(), key=lambda each: getattr(state.newest(each.id), "number", 0)
@@ -237,15 +237,20 @@ def _may_wait(situation: Situation, *, has_news: bool) -> bool:
 def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Procedure[dict[str, Need]]:
     """Order routes for the deployments that need them.
 
-    Flips go first, since nobody waits for better routes.
+    Flips go first, and then the detours that switches wait for, of which the largest take longest to find.
     """
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
     needs = yield from _needs(situation)
     situation.memory.put_off = set(needs)
     needs = pace.with_a_turn(situation, needs)
-    for name, need in sorted(needs.items(), key=lambda each: not _is_awaited(state, each[0])):
-        is_pressing = need is Need.DRAIN or _is_awaited(state, name)
+    crossing = state.generations.on(*situation.claimed_for_loading())
+    in_the_way = {
+        each.deployment: len(each.routing.entries) for each in crossing if each.stage is Stage.COMMITTED
+    }
+    for name in sorted(needs, key=lambda each: (not _is_awaited(state, each), -in_the_way.get(each, 0))):
+        need = needs[name]
+        is_pressing = need is Need.DRAIN or name in in_the_way or _is_awaited(state, name)
         most = policy.renewals_in_a_step if is_pressing else policy.unawaited_renewals_in_a_step
         if only_flips and (need is Need.REPAIR or not _is_awaited(state, name)):
             continue
@@ -262,26 +267,6 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
 def _is_awaited(state: State, name: str) -> bool:
     deployment = state.deployments[name]
     return deployment.serving != deployment.target or deployment.is_interrupted
-
-
-def _first_versions_that_wait(situation: Situation) -> set[str]:
-    """Return the first versions that are part of a crowd from one tenant, of which more are still coming.
-
-    Routes laid now would have to leave the switches of each later version, again and again.
-    """
-    state, policy = situation.state, situation.policy
-    acknowledged_s: dict[str, dict[str, float]] = defaultdict(dict)
-    for deployment in unsettled_deployments(state):
-        if deployment.serving is None and deployment.target is not None:
-            acknowledged_s[deployment.tenant][deployment.id] = state.target(deployment).created_s
-    waiting: set[str] = set()
-    for tenant, crowd in acknowledged_s.items():
-        ages_s = [situation.now_s - at_s for at_s in crowd.values()]
-        newcomers = situation.memory.newcomers[tenant]
-        is_growing = newcomers >= policy.fewest_in_a_crowd or min(ages_s) < policy.crowd_lull_s
-        if is_growing and min(ages_s) >= 0 and max(ages_s) < policy.patience_s(len(crowd) + newcomers):
-            waiting.update(crowd)
-    return waiting
 
 
 def _gives_way(situation: Situation, *, has_laid_repairs: bool) -> bool:

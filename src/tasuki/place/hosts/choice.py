@@ -15,8 +15,9 @@ from numpy.typing import NDArray
 from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
 from tasuki.place.hosts.room import HostRoom
+from tasuki.place.hosts.wave import Wave
 from tasuki.place.model import Chain, Copies, Copy
-from tasuki.place.network import FAR, NetworkView, Vector
+from tasuki.place.network import FAR, Mask, NetworkView, Vector
 from tasuki.place.routes import TrafficMatrix
 from tasuki.place.transit import Transit
 
@@ -104,7 +105,7 @@ class Chooser:
         self._scale = _PRICE_WHEN_HOPS_BIND if tactics.hops_bind else 1.0
         self._traffic = TrafficMatrix(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
-        self._second_wave = prices.waits.copy()
+        self._second_wave, self._wave = prices.waits.copy(), Wave(room.site)
         kept_hosts = (copy.switch for copies in kept for copy in copies)
         self._transit = Transit(view) if tactics.hops_bind else Transit.of(view, chain, kept_hosts)
         self._mean_ends = mean_ends(self._transit, self._traffic, self._traffic.mbps)
@@ -230,11 +231,27 @@ class Chooser:
 
     def _new_price(self, segment: int) -> Vector:
         """Prices a copy on each switch that all ports can reach."""
-        waits = self._second_wave
+        waits = self._waits()
         if self._prices.is_for_one_wave:
-            waits = np.minimum(waits, _LAST_RESORT / 2) * (_WAIT_OF_A_SPARE if self._copies[segment] else 1)
+            waits = np.minimum(waits, _LAST_RESORT / 2)
+            waits[self._loses_nothing_by_waiting(segment)] *= _WAIT_OF_A_SPARE
         price = self._prices.of_copy(self._room, self._chain.segments[segment], waits)
         return np.where(self._reachable, self._scale * price + self._tactics.bias[segment], np.inf)
+
+    def _waits(self) -> Vector:
+        """Prices the switches that could not be loaded in one wave with the copies so far."""
+        return self._second_wave + self._prices.second_wave * self._wave.waiting
+
+    def _loses_nothing_by_waiting(self, segment: int) -> Mask:
+        """Marks the switches on which a spare that misses the first wave is as well loaded after the flip.
+
+        The deployment lacks a copy until then in either case: the segment's first copy has evicted an old
+        one, or the spare's switch holds one.
+        """
+        copies = self._copies[segment]
+        if not (copies and self._prices.is_for_one_wave):
+            return self._network.mask(())
+        return self._room.site.vacated | any(copy.evicts for copy in copies)
 
     def _spare_price(self, segment: int) -> Vector:
         """Prices a further copy, which should not fail together with the copies so far."""
@@ -269,13 +286,19 @@ class Chooser:
         """
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
         fullness = np.where(self._room.in_use(), self._room.fullness(needs), 0.0)
-        too_full = np.inf
+        too_full, is_better_late = np.inf, self._loses_nothing_by_waiting(segment) & (self._waits() > 0)
         for numbers, hasty, may_evict in self._passes(costs):
             for number in numbers:
                 switch: str = self._network.switches[number]
                 copy = self._room.resident(needs, switch)
                 if copy is None and not (hasty and fullness[number] > too_full):
-                    copy = self._room.offer(needs, switch, may_be_late=may_be_late, may_evict=may_evict)
+                    copy = self._room.offer(
+                        needs,
+                        switch,
+                        may_be_late=may_be_late,
+                        may_evict=may_evict,
+                        is_better_late=is_better_late[number],
+                    )
                     too_full = min(too_full, _AFTER_A_MISS * fullness[number])
                 if copy and (may_be_late or not copy.late):
                     self._take(segment, copy)
@@ -299,9 +322,8 @@ class Chooser:
             return
         self._copies[segment].append(copy)
         self._room.take(self._chain.segments[segment], copy)
-        if copy in self._kept[segment] or (self._prices.is_for_one_wave and len(self._copies[segment]) > 1):
+        if copy in self._kept[segment] or copy.late:
             return
-        if twins := self._prices.twins.get(copy.switch):
-            self._second_wave += self._prices.second_wave * self._network.mask(twins)
+        self._wave.add(copy.switch)
         for uplinks in self._prices.busy_uplinks(copy.switch):
             self._second_wave += self._prices.second_wave * self._network.mask(uplinks - {copy.switch})

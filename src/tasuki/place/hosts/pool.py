@@ -19,6 +19,8 @@ _DETOUR_S = 0.15
 _BYSTANDER_IN_AN_EDIT = 3.0
 _BYSTANDER_LOOSELY = 1.4
 _BYSTANDERS_AT_FIRST = 0.1
+_DETOUR_NODE_IN_AN_EDIT = 0.02
+_DETOUR_NODE_AT_FIRST = 0.15
 _OUT_OF_THE_WAY = 4.0
 _MOST_FOR_BYSTANDERS = 18.0
 """Less than a second wave or an eviction costs."""
@@ -48,13 +50,15 @@ def detours(site: Site, *, loosely: bool) -> Vector:
     bystanders = site.network.vector(site.occupancy.routed)
     price = _BYSTANDERS_AT_FIRST * np.sqrt(bystanders)
     price += _lightness(site) * _OUT_OF_THE_WAY * _out_of_the_way(site)
+    weight = max(1.0, _share_of_a_link(site) / _HEAVY_SHARE_OF_A_LINK)
     if loosely:
-        weight = max(1.0, _share_of_a_link(site) / _HEAVY_SHARE_OF_A_LINK)
         price += _BYSTANDER_LOOSELY * bystanders**0.75 / weight
     elif site.serving:
         is_crossed = (bystanders > 0) | site.network.mask(site.serving[1].route_entries)
         price += site.occupancy.hops_per_s * _DETOUR_S * is_crossed
         price += np.minimum(_MOST_FOR_BYSTANDERS, _BYSTANDER_IN_AN_EDIT * bystanders)
+    per_node = 0.0 if loosely else _DETOUR_NODE_IN_AN_EDIT if site.serving else _DETOUR_NODE_AT_FIRST / weight
+    price += np.minimum(_MOST_FOR_BYSTANDERS, per_node * site.network.vector(site.occupancy.detour_nodes))
     return np.asarray(price)
 
 

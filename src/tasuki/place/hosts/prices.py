@@ -57,8 +57,8 @@ class Prices:
     `spare_rent`, and `shared_risk` for a machine, and again for a domain, that it shares with another copy.
 
     Where room is short a placement `is_for_one_wave`. Each segment's first copy goes where an outage can
-    begin now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers an idle switch,
-    and then the hosts that it leaves: any other room is what the residents there would grow into.
+    begin now, and pays `waits` elsewhere. So does a spare, unless it may be loaded after the flip. It prefers
+    an idle switch, and then the hosts that it leaves: any other room is what its residents would grow into.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
@@ -80,10 +80,9 @@ class Prices:
         elif not loosely and site.serving and site.is_crowded:
             self.second_wave = busy = _BUSY
         self.base = self.hub + detours + idleness_weight * _idleness(site) + self._rent
-        self.twins = site.occupancy.twins
         hops_per_s, outage_s = site.occupancy.hops_per_s, _outages_s(site)
         shortest_s = outage_s[site.programmable].min(initial=outage_s.max())
-        if site.serving:
+        if site.serving or site.occupancy.alternatives:
             wave = min(_LONGEST_WAIT, hops_per_s * shortest_s)
             self.second_wave, busy = max(self.second_wave, wave), busy and max(busy, wave / 2)
         may_go_in_place = not (loosely or site.kept_in_service or is_guarded(site.chain))
@@ -92,8 +91,7 @@ class Prices:
         if self.is_for_one_wave:
             self.second_wave, self._eviction = _A_WHOLE_WAVE, _EVICTION_IN_PLACE
             self.waits += _A_WHOLE_WAVE * network.mask(site.occupancy.busy)
-            vacated = network.mask(host for name in site.retiring for host in site.serving_hosts[name])
-            self.base += _SCRAP_OF_OTHERS * (vacated.any() & ~vacated & ~site.empty)
+            self.base += _SCRAP_OF_OTHERS * (site.vacated.any() & ~site.vacated & ~site.empty)
         else:
             self.base += busy * network.mask(site.occupancy.busy)
         self.base += busy * network.mask(site.occupancy.disturbed)

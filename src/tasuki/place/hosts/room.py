@@ -180,6 +180,11 @@ class Site:
         return np.asarray(self.open & ~own & (self.free == self.capacity).all(axis=1))
 
     @cached_property
+    def vacated(self) -> Mask:
+        """The hosts of the serving segments that retire."""
+        return self.network.mask(host for name in self.retiring for host in self.serving_hosts[name])
+
+    @cached_property
     def is_crowded(self) -> bool:
         return self.others.is_filling_up or idle_share_is_low(
             int(self.empty.sum()), self.network.census.switches
@@ -274,7 +279,7 @@ class HostRoom:
     """
 
     def __init__(self, site: Site, *, may_relay: bool = False) -> None:
-        self._site = site
+        self.site = site
         self._relayouts_left = _MOST_FAILED_RELAYOUTS if may_relay else 0
         self.layouts: dict[str, Mapping[str, StageLayout]] = {}
         self._taken: dict[str, dict[str, tuple[Copy, Needs]]] = defaultdict(dict)
@@ -292,55 +297,71 @@ class HostRoom:
 
         Above 1 it cannot fit. With `evicting`, the room of retiring segments counts as free.
         """
-        free = self.free + self._evictable if evicting else self.free
-        return np.where(self._site.suitable[segment.id], largest_share(totals(segment.needs), free), np.inf)
+        free = self.free_after_evictions() if evicting else self.free
+        return np.where(self.site.suitable[segment.id], largest_share(totals(segment.needs), free), np.inf)
+
+    def free_after_evictions(self) -> Totals:
+        return np.asarray(self.free + self._evictable)
 
     def in_use(self) -> Mask:
         """Marks the switches that hold anything."""
-        return np.asarray((self.free < self._site.capacity).any(axis=1))
+        return np.asarray((self.free < self.site.capacity).any(axis=1))
 
     def kept_idle(self) -> Mask:
         """Marks the idle switches, once this attempt has taken as many of them as it should."""
-        idle, in_use = self._site.idle, self.in_use()
-        return np.asarray(idle & ~in_use & ((idle & in_use).sum() >= self._site.idle_allowance))
+        idle, in_use = self.site.idle, self.in_use()
+        return np.asarray(idle & ~in_use & ((idle & in_use).sum() >= self.site.idle_allowance))
 
     def being_loaded(self) -> Mask:
         """Marks the switches that this attempt has given a new copy."""
-        return self._site.network.mask(switch for switch, copies in self._taken.items() if copies)
+        return self.site.network.mask(switch for switch, copies in self._taken.items() if copies)
 
     def serving_hosts(self, segment: ChainSegment) -> Mask:
         """Marks the switches that hold the segment already, and may go on doing so."""
-        hosts = self._site.serving_hosts.get(segment.id, ())
-        return self._site.network.mask(host for host in hosts if not self._site.must_leave(segment, host))
+        hosts = self.site.serving_hosts.get(segment.id, ())
+        return self.site.network.mask(host for host in hosts if not self.site.must_leave(segment, host))
 
     def resident(self, segment: ChainSegment, switch: str) -> Copy | None:
         """Returns the copy that this switch holds already, or has been given."""
         if segment.id in self._taken[switch]:
             copy, _ = self._taken[switch][segment.id]
             return copy
-        if segment.id in self._site.serving_segments[switch]:
-            layout, _ = self._site.serving_segments[switch][segment.id]
+        if segment.id in self.site.serving_segments[switch]:
+            layout, _ = self.site.serving_segments[switch][segment.id]
             return Copy(switch, layout)
         return None
 
-    def offer(self, segment: ChainSegment, switch: str, *, may_be_late: bool, may_evict: bool) -> Copy | None:
-        """Packs a new copy that evicts as little as it can. It is late if it may be and evicts anything."""
-        for evicts, late in self._turns(switch, may_be_late=may_be_late, may_evict=may_evict):
-            packer = _pack_level if self._site.packs_level else pack_cached
-            layout = packer(segment.needs, self._site.model(switch), self._use(switch, evicts))
+    def offer(
+        self,
+        segment: ChainSegment,
+        switch: str,
+        *,
+        may_be_late: bool,
+        may_evict: bool,
+        is_better_late: bool = False,
+    ) -> Copy | None:
+        """Packs a new copy that evicts as little as it can.
+
+        It is late if it may be, and either evicts anything or `is_better_late`.
+        """
+        for evicts, late in self._turns(
+            switch, may_be_late=may_be_late, may_evict=may_evict, is_better_late=is_better_late
+        ):
+            packer = _pack_level if self.site.packs_level else pack_cached
+            layout = packer(segment.needs, self.site.model(switch), self._use(switch, evicts))
             if layout is not None:
                 return Copy(switch, layout, evicts, late)
         return self._offer_after_relayout(segment, switch, may_be_late=may_be_late) if may_evict else None
 
     def _offer_after_relayout(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> Copy | None:
-        residents = self._site.others.residents.get(switch)
+        residents = self.site.others.residents.get(switch)
         if not (residents and self._relayouts_left) or self._taken[switch] or switch in self.layouts:
             return None
-        own = self._site.serving_segments[switch]
+        own = self.site.serving_segments[switch]
         for evicts, late in list(self._turns(switch, may_be_late=may_be_late, may_evict=True))[-1:]:
             fixed = stage_use(part for name, part in own.items() if name not in evicts)
             evicted = {name: own[name][1] for name in sorted(evicts)}
-            if found := relayout.make_way(segment.needs, residents, evicted, self._site.model(switch), fixed):
+            if found := relayout.make_way(segment.needs, residents, evicted, self.site.model(switch), fixed):
                 layout, self.layouts[switch] = found
                 return Copy(switch, layout, evicts, late)
             self._relayouts_left -= 1
@@ -351,7 +372,7 @@ class HostRoom:
 
         They then share their room, so this is done only if all evict the same and are loaded in one turn.
         """
-        taken, model = self._taken[switch], self._site.model(switch)
+        taken, model = self._taken[switch], self.site.model(switch)
         all_needs = {segment_id: needs for segment_id, (_, needs) in taken.items()} | {
             segment.id: segment.needs
         }
@@ -366,7 +387,7 @@ class HostRoom:
 
     def renew(self, segment: ChainSegment, copy: Copy) -> Copy | None:
         """Returns a copy that never served, with the same layout, if that still fits."""
-        model, own = self._site.model(copy.switch), copy.use(segment)
+        model, own = self.site.model(copy.switch), copy.use(segment)
         for evicts, late in self._turns(copy.switch, may_be_late=copy.late, may_evict=True):
             if not overuse(model, sum_stage_use([self._use(copy.switch, evicts), own])):
                 return replace(copy, evicts=evicts, late=late)
@@ -378,10 +399,10 @@ class HostRoom:
             self._early_hosts[segment.id].add(copy.switch)
         if self.resident(segment, copy.switch) is None:
             self._taken[copy.switch][segment.id] = (copy, segment.needs)
-            self.free[self._site.network.index[copy.switch]] -= totals(segment.needs)
+            self.free[self.site.network.index[copy.switch]] -= totals(segment.needs)
 
     def _turns(
-        self, switch: str, *, may_be_late: bool, may_evict: bool
+        self, switch: str, *, may_be_late: bool, may_evict: bool, is_better_late: bool = False
     ) -> Iterator[tuple[frozenset[str], bool]]:
         """Yields the safe choices of what a new copy evicts and whether it is late, mildest first.
 
@@ -389,7 +410,7 @@ class HostRoom:
         """
         beside = [copy for copy, _ in self._taken[switch].values()]
         inherited = frozenset[str]().union(*(copy.evicts for copy in beside))
-        retiring_here = self._site.serving_segments[switch].keys() & self._site.retiring
+        retiring_here = self.site.serving_segments[switch].keys() & self.site.retiring
         evictable = sorted(retiring_here - inherited) if may_evict else []
         may_be_early = not any(copy.late for copy in beside)
         has_an_only_early_copy = {switch} in self._early_hosts.values()
@@ -397,7 +418,7 @@ class HostRoom:
         for count in sorted({0, 1, 2, len(evictable)}):
             for more in combinations(evictable, count):
                 evicts = inherited.union(more)
-                prefers_late = may_be_late and count > 0
+                prefers_late = may_be_late and (count > 0 or is_better_late)
                 if may_be_early and not prefers_late and self._leaves_serving_copies(switch, evicts):
                     yield evicts, False
                 elif may_be_late:
@@ -405,9 +426,9 @@ class HostRoom:
 
     def _leaves_serving_copies(self, switch: str, evicts: frozenset[str]) -> bool:
         """Whether the serving version can do without this switch for a while, and without `evicts` there."""
-        for segment_id in self._site.serving_segments[switch]:
-            elsewhere = self._site.serving_hosts[segment_id] - self._site.avoid - {switch}
-            loaded = (host for host in elsewhere if (host, segment_id) not in self._site.others.unloaded)
+        for segment_id in self.site.serving_segments[switch]:
+            elsewhere = self.site.serving_hosts[segment_id] - self.site.avoid - {switch}
+            loaded = (host for host in elsewhere if (host, segment_id) not in self.site.others.unloaded)
             left = [host for host in loaded if not self._is_evicted_early(segment_id, host)]
             if not left:
                 return False
@@ -423,11 +444,11 @@ class HostRoom:
 
     def _use(self, switch: str, evicts: frozenset[str], *, with_taken: bool = True) -> Use:
         """Adds up everything that stays on a switch if these segments are evicted."""
-        serving = self._site.serving_segments[switch]
+        serving = self.site.serving_segments[switch]
         own = [part for segment_id, part in serving.items() if segment_id not in evicts]
         if with_taken:
             own += [(copy.layout, needs) for copy, needs in self._taken[switch].values()]
-        others = self._site.occupancy.stages.get(switch, ())
+        others = self.site.occupancy.stages.get(switch, ())
         if layouts := self.layouts.get(switch):
-            others = relayout.use_of(self._site.others.residents[switch], layouts)
+            others = relayout.use_of(self.site.others.residents[switch], layouts)
         return sum_stage_use([others, stage_use(own)]) if own else others

@@ -1,11 +1,14 @@
 """What a worker does to place an edit or a move on a situation."""
 
+from collections import Counter
+from collections.abc import Set
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Refusal
 from tasuki.place import (
     Chain,
     Network,
+    Occupancy,
     Outage,
     Placement,
     each_copy,
@@ -20,8 +23,10 @@ from tasuki.rollout.intent.fairness import quota_of
 from tasuki.rollout.intent.growth import reserve_faults
 from tasuki.rollout.intent.pins import pin_faults, pins_in_the_way
 from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.policy import Policy
-from tasuki.rollout.model.room import stale_switches
+from tasuki.rollout.model.room import stale_switches, wanted_segments
+from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import spares
 from tasuki.rollout.view import backups, frequent_editors, fullness
 from tasuki.rollout.view.jobs import PlaceJob
@@ -58,6 +63,7 @@ def find_placement(
     situation: Situation,
     *,
     is_filling_up: bool = False,
+    is_in_a_crowd: bool = False,
     may_relay: bool = False,
 ) -> Placement | Refusal:
     """Place an edit or a move, and give up one precaution after another if it does not fit.
@@ -72,6 +78,8 @@ def find_placement(
         job = replace(job, occupancy=replace(job.occupancy, residents=residents))
     if is_filling_up:
         job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
+    if is_in_a_crowd and job.serving is None and situation.state.generations:
+        job = replace(job, occupancy=_beside_a_crowd(situation, job.occupancy))
     placement = _run_in_reach(job, network)
     earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
     if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():
@@ -106,6 +114,33 @@ def find_placement(
         spread = replace(job, occupancy=quota.confine(job.occupancy)).run(network)
         return spread if isinstance(spread, Placement) else placement
     return placement
+
+
+def _beside_a_crowd(situation: Situation, room: Occupancy) -> Occupancy:
+    """Steer a first version to the switches that its crowd will load anyway, and off crossed switches."""
+    state, wanted = situation.state, wanted_segments(situation.state)
+    joinable = {
+        switch
+        for switch in room.busy & wanted.keys()
+        if situation.in_service(switch) and not state.node(switch).segments.issuperset(wanted[switch])
+    }
+    return replace(
+        room,
+        busy=frozenset(situation.switches_in(AdminState.REPROGRAMMING)),
+        disturbed=frozenset(),
+        away=situation.reprogramming() | joinable,
+        alternatives=backups.all_alternatives(situation),
+        detour_nodes=_detour_nodes(state, beside=joinable),
+    )
+
+
+def _detour_nodes(state: State, *, beside: Set[str] = frozenset()) -> Counter[str]:
+    """Add up, by node, the size of the routes that cross it. Those that cross `beside` leave anyway."""
+    nodes = Counter[str]()
+    for generation in state.newest_generations().values():
+        if (lasting := generation.routing.lasting).isdisjoint(beside):
+            nodes.update(dict.fromkeys(lasting, len(lasting)))
+    return nodes
 
 
 def _run_in_reach(job: PlaceJob, network: Network) -> Placement | Refusal:
@@ -186,9 +221,13 @@ def place_job(
         room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
     if serving and fullness.is_crowded(situation):
         unloaded = frozenset(each for each in serving.copy_ids if each[1] not in state.node(each[0]).segments)
-        twins = fullness.twins_for_loading(situation)
-        busy = room.busy.union(*(twins.get(switch, ()) for switch in situation.reprogramming()))
-        room = replace(room, twins=twins, busy=busy, unloaded=unloaded)
+        room = replace(
+            room,
+            away=situation.reprogramming(),
+            alternatives=backups.all_alternatives(situation),
+            detour_nodes=_detour_nodes(state),
+            unloaded=unloaded,
+        )
     if spares.is_room_scarce(situation):
         twins = fullness.twins(situation)  # These hold last copies, once the drain is granted.
         undrainable = undrainable.union(*(twins.get(switch, ()) for switch in state.requested()))

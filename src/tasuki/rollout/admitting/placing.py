@@ -23,7 +23,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.obstacles import Obstacle
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
-from tasuki.rollout.view import fullness
+from tasuki.rollout.view import arrivals, fullness
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
 
@@ -252,10 +252,14 @@ class Placer:
 
         def place_without_loading(switches: frozenset[str]) -> Procedure[Placement | Refusal]:
             arguments = placing.deployment, placing.chain, placing.move, switches, search.seed, placing.tenant
-            is_filling_up = self.arrivals.would_fill_the_fabric()
-            return in_worker(
-                outlook, partial(find_placement, *arguments, is_filling_up=is_filling_up, may_relay=True)
+            finding = partial(
+                find_placement,
+                *arguments,
+                is_filling_up=self.arrivals.would_fill_the_fabric(),
+                is_in_a_crowd=arrivals.is_a_crowd_arriving(self._now()),
+                may_relay=True,
             )
+            return in_worker(outlook, finding)
 
         if search.spares_suspects and (suspects := self._suspects.recent() - search.undrainable):
             placement = yield from place_without_loading(search.undrainable | suspects)

@@ -11,7 +11,7 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.draining import patience
+from tasuki.rollout.draining import patience, prompt_claims
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
 from tasuki.rollout.draining.necessities import needs_by_switch, without_prospect
@@ -21,6 +21,7 @@ from tasuki.rollout.draining.switches import (
     await_rest,
     has_waited,
     lacks_a_segment,
+    load_order,
     mark_blocked,
     may_try_draining,
     reserve_detours,
@@ -29,14 +30,14 @@ from tasuki.rollout.hardware import restarts
 from tasuki.rollout.intent import fairness
 from tasuki.rollout.model.indexed import keys_where
 from tasuki.rollout.model.lifecycle import AdminState, Cause
-from tasuki.rollout.model.plans import plans_of, unsettled_deployments
+from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.room import wanted_segments, wanting
 from tasuki.rollout.model.state import NodeRecord, State
 from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import pace, rest
 from tasuki.rollout.routing.flips import lent_releases
 from tasuki.rollout.routing.router import Router, route_job
-from tasuki.rollout.view import backups
+from tasuki.rollout.view import arrivals, backups
 from tasuki.rollout.view.budget import generations_to_reprogram
 from tasuki.rollout.view.giving_up import said_off
 from tasuki.rollout.view.jobs import ForSlice, Procedure, in_worker
@@ -84,7 +85,8 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         if switch not in maintained and switch not in lacking and switch not in restarts.due(situation):
             situation.update_node(switch, blocked=())
 
-    ready, worthwhile = _ready_to_drain(situation), fairness.without_waiting(situation, wanted)
+    ready = _ready_to_drain(situation)
+    worthwhile = fairness.without_waiting(situation, wanted, arrivals.awaiting_loads(situation))
     lacking = [switch for switch in lacking if lacks_a_segment(situation, switch, worthwhile)]
     _update_right_of_way(situation, [*ready, *lacking])
     _forget_unexplained_setbacks(situation, [*ready, *lacking])
@@ -126,7 +128,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     if are_flows_waiting(situation):
         # The waiting flows have no routes yet, so nothing would show that they need the next switch too.
         return situation
-    to_load = _due(situation, _longest_awaited_first(state, lacking))
+    to_load = _due(situation, sorted(lacking, key=partial(load_order, state)))
     is_rest_awaited = _awaiting_rest(situation) and not rest.are_routes_at_rest(situation)
     if is_rest_awaited or rest.flips_awaiting_rest(situation):
         to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
@@ -134,25 +136,29 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         if not (to_restart := restarts.to_claim(situation)):
             return (yield from _collect(situation, claims))
         to_load = _due(situation, to_restart)
-    to_load = yield from _first_portion(situation, to_load)
-    return (yield from _claim_harmless(situation, to_load, claims))
+    may_be_prompt = bool(lacking) and prompt_claims.is_calm(situation)
+    to_load = yield from _first_portion(situation, to_load, is_prompt=may_be_prompt)
+    return (yield from _claim_harmless(situation, to_load, claims, may_be_prompt=may_be_prompt))
 
 
-def _first_portion(situation: Situation, switches: list[str]) -> Procedure[list[str]]:
+def _first_portion(
+    situation: Situation, switches: list[str], *, is_prompt: bool = False
+) -> Procedure[list[str]]:
     """Keep as many switches as one step may claim. The first goes however many deployments cross it.
 
     The detours round a switch that no tenant waits for are paced. If they are too many to go together, they
     are left to the drain's plan, while that lays them ahead of the claim.
     """
     state, turns = situation.state, pace.free_turns(situation) if switches else 0
-    if len(state.generations.on(*switches)) <= min(turns, MOST_DETOURS_IN_A_CLAIM):
+    most_detours = math.inf if is_prompt else MOST_DETOURS_IN_A_CLAIM
+    if len(state.generations.on(*switches)) <= min(turns, most_detours):
         return switches
     plan = situation.memory.drain_plan
     portion, detouring = [], set[str]()
     for switch in switches:
         yield ForSlice()
         added = {each.id for each in deployments_crossing(state, [switch])} - detouring
-        fits, is_first = len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM, not detouring
+        fits, is_first = len(detouring) + len(added) <= most_detours, not detouring
         if turns < len(detouring) + len(added) and not _is_awaited_by_a_tenant(state, switch):
             fits, is_first = False, is_first and turns > 0 and added.isdisjoint(plan.to_detour)
         if fits or is_first or not added:
@@ -166,25 +172,6 @@ def _is_awaited_by_a_tenant(state: State, switch: str) -> bool:
     return switch not in state.under_maintenance() and any(
         pace.is_awaited_by_its_tenant(state, owner) for owner in owners
     )
-
-
-def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:
-    """Order switches by the oldest release whose flip waits for each."""
-    plans = plans_of(state)
-
-    def oldest(switch: str) -> int:
-        serials = [state.serial]
-        for plan in map(plans.__getitem__, wanting(state, switch)):
-            if plan.coming and plan.coming is not plan.serving:
-                own = (
-                    segment.id
-                    for segment, copy in plan.coming.copies()
-                    if copy.switch == switch and not copy.late
-                )
-                serials += [] if state.node(switch).segments.issuperset(own) else [plan.coming.serial]
-        return min(serials)
-
-    return sorted(switches, key=oldest) if len(switches) > 1 else switches
 
 
 def _update_right_of_way(situation: Situation, awaited: list[str]) -> None:
@@ -280,7 +267,9 @@ def _due(situation: Situation, switches: list[str]) -> list[str]:
     return due
 
 
-def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -> Procedure[Situation]:
+def _claim_harmless(
+    situation: Situation, switches: list[str], claims: Claims, *, may_be_prompt: bool = False
+) -> Procedure[Situation]:
     """Pick the switches that might drain together by cheap checks, and let routing decide on them."""
     if claims is Claims.UNCROSSED:
         switches = [switch for switch in switches if not situation.state.generations.on(switch)]
@@ -308,6 +297,9 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     for switch in without_prospect(put_off, returning):
         mark_blocked(situation, switch, tuple(need.reason for need in put_off[switch]))
     if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
+        if may_be_prompt and chosen and prompt_claims.is_allowed(situation, chosen):
+            due = prompt_claims.with_a_turn(situation, chosen)
+            return _begin_draining(prompt_claims.claim(situation, due), due) if due else situation
         chosen = yield from _with_detours_at_hand(situation, chosen)
     elif claims is not Claims.ALL:
         return situation

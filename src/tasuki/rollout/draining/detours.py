@@ -11,12 +11,11 @@ from tasuki.rollout.model.lifecycle import Cause
 from tasuki.rollout.model.plans import plans_of
 from tasuki.rollout.model.room import lasting_entries
 from tasuki.rollout.model.state import State
-from tasuki.rollout.registers import handovers, standbys
 from tasuki.rollout.routing import buffering
-from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
+from tasuki.rollout.routing.harms import newly_stranded
 from tasuki.rollout.routing.relocations import nodes_with_long_waits
 from tasuki.rollout.routing.router import Router, unreserved_entries
-from tasuki.rollout.routing.routes import install, record_detour
+from tasuki.rollout.routing.routes import install, objections, record_detour
 from tasuki.rollout.view.backups import breaches_by_taking, guarded_plans
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
@@ -56,8 +55,8 @@ def try_claiming(
     for switch in filter(situation.up, switches):
         if held := cannot_empty(situation, switch):
             return draft, held, None
-    if not allow_drops and (breaches := _breaches(situation, switches)):
-        return draft, breaches, None
+    if not allow_drops and (broken := breaches(situation, switches)):
+        return draft, broken, None
     for switch in switches:
         draft.transition(switch, Cause.CLAIMED)
         draft.update_node(switch, blocked=(), hindered=())
@@ -78,7 +77,7 @@ def try_claiming(
     return draft, (), None
 
 
-def _breaches(situation: Situation, switches: list[str]) -> tuple[Reason, ...]:
+def breaches(situation: Situation, switches: list[str]) -> tuple[Reason, ...]:
     """Hold each release that serves to its `min_copies`, and each whose flip has been laid."""
     state, outage = situation.state, situation.outage()
     for plan in guarded_plans(plans_of(state)).values():
@@ -122,15 +121,7 @@ def _detour(
     other = yield from router.still_cut_off(draft, deployment, after)
     if other and not newly_stranded(before.routing, other.routing):
         after = other
-    if after.release is not None and (
-        reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
-    ):
-        return reasons
-    if current and not allow_drops and (reasons := needless_harm(draft, current, after)):
-        return reasons
-    if reasons := handovers.pinned_by(draft, current, after, switches):
-        return reasons
-    if reasons := standbys.lost_standbys(draft, before.routing, after.routing, switches):
+    if reasons := objections(draft, before, after, switches, allow_drops=allow_drops):
         return reasons
     release = state.release(after.release)
     if (

@@ -6,6 +6,7 @@ switches begin to drain, and `lifecycle.py` has the legal moves.
 """
 
 from functools import partial
+from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout.draining.garbage import being_collected
@@ -14,7 +15,9 @@ from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.hardware.reprogramming import order_pipeline
 from tasuki.rollout.intent import fairness
 from tasuki.rollout.model.lifecycle import AdminState, Cause
+from tasuki.rollout.model.plans import plans_of
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
+from tasuki.rollout.model.state import State
 from tasuki.rollout.registers import keeping
 from tasuki.rollout.rehearsing import rehearsal
 from tasuki.rollout.routing import rest, riding_out
@@ -85,6 +88,24 @@ def reload(situation: Situation, restarted: list[str]) -> None:
 
 def lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
     return not situation.loaded(switch).issuperset(wanted.get(switch, ())) and situation.up(switch)
+
+
+class LoadOrder(NamedTuple):
+    """The switches that a flip waits for go first, and then those of the oldest release."""
+
+    is_after_the_flip: bool
+    release: int
+
+
+def load_order(state: State, switch: str) -> LoadOrder:
+    orders, held = [LoadOrder(is_after_the_flip=True, release=state.serial)], state.node(switch).segments
+    for plan in map(plans_of(state).__getitem__, wanting(state, switch)):
+        if coming := plan.coming:
+            lacking = (
+                copy for each, copy in coming.copies() if copy.switch == switch and each.id not in held
+            )
+            orders += (LoadOrder(copy.late or coming is plan.serving, coming.serial) for copy in lacking)
+    return min(orders)
 
 
 def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:

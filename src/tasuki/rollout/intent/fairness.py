@@ -7,7 +7,7 @@ Reprogramming has no quota, but a queue: a tenant that edits without pause waits
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import replace
 from functools import partial
 
@@ -220,12 +220,12 @@ def deployments_that_wait(situation: Situation) -> set[str]:
     return waiting if is_another_coming else set()
 
 
-def without_waiting(situation: Situation, wanted: Wanted) -> Wanted:
-    """Return what is worth reprogramming a switch for now.
+def without_waiting(situation: Situation, wanted: Wanted, others: Set[str] = frozenset()) -> Wanted:
+    """Return what is worth reprogramming a switch for now. Busy tenants' edits and the `others` wait.
 
     A switch that is reprogrammed anyway gets all its segments.
     """
-    waiting = deployments_that_wait(situation)
+    waiting = deployments_that_wait(situation) | others
     if not waiting:
         return wanted
     state, due = situation.state, dict(wanted)

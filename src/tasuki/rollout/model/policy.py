@@ -117,7 +117,7 @@ class Policy:
     late_after_s: float = 1.0
     """Early routes are given up once a switch has taken this much longer than its model says."""
     detour_lasts_s: float = 5.0
-    """A harmless detour is kept this long, since the next wave may well need it again."""
+    """A harmless detour is kept until no other has begun for this long, since the next wave may need it."""
     amid_waves_s: float = 60.0
     """While waves follow one another, a detour ignores the return of switches that are not its own.
 

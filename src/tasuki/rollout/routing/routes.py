@@ -177,7 +177,10 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         lacks_backup = len(current.routing.lasting.intersection(uplinks)) < 2
         if lacks_backup and not back.isdisjoint(uplinks):
             return True
-    return situation.now_s > current.created_s + situation.policy.detour_lasts_s
+    # While waves detour others, a later detour may well take it back at no cost.
+    policy = situation.policy
+    lull_s = max(current.created_s, situation.memory.detoured_s) + policy.detour_lasts_s
+    return situation.now_s > min(lull_s, current.created_s + policy.amid_waves_s)
 
 
 def _is_only_passing_by(situation: Situation, current: Generation, release: Release, back: set[str]) -> bool:
@@ -274,6 +277,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         if flip and flip.release != deployment.serving and not harm(current.routing, flip.routing):
             proposal, obstacles = flip, ()
 
+    leaving = frozenset() if need is Need.REPAIR else _awaiting_a_detour(situation, current)
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
     elif deployment.lacks_routes:
@@ -281,7 +285,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             obstacles = reasons
         else:
             install(situation.state, proposal)
-    elif current and (reasons := needless_harm(situation, current, proposal)):
+    elif current and (reasons := _harm_of_renewing(situation, current, proposal, leaving)):
         obstacles = reasons
     elif need is Need.SCHEDULE and _holds_unscheduled_room(situation, proposal):
         obstacles = (Reason("rollout", "The routes that were rehearsed for it cannot be laid."),)
@@ -289,6 +293,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         if current and need is Need.REPAIR:
             keep_room_of_detour(situation.state, current)
         install(situation.state, proposal)
+        record_detour(situation, current or proposal, proposal, leaving)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
         crossed = current.routing.lasting.difference(
@@ -298,6 +303,44 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             situation.transition(switch, Cause.NEEDED)
 
     _note_setback(situation, deployment, obstacles)
+
+
+def _harm_of_renewing(
+    situation: Situation, current: Generation, proposal: Generation, leaving: frozenset[str]
+) -> tuple[Reason, ...]:
+    if leaving:
+        return objections(situation, current, proposal, leaving)
+    return needless_harm(situation, current, proposal)
+
+
+def _awaiting_a_detour(situation: Situation, current: Generation | None) -> frozenset[str]:
+    """Return the switches that wait for a generation's successor, so that they can be reprogrammed."""
+    return (
+        situation.claimed_for_loading() & current.routing.lasting
+        if current and not current.ride
+        else frozenset()
+    )
+
+
+def objections(
+    situation: Situation,
+    before: Generation,
+    after: Generation,
+    switches: frozenset[str],
+    *,
+    allow_drops: bool = False,
+) -> tuple[Reason, ...]:
+    """List what a detour round some switches would cost its deployment: flows, links, cells or a standby."""
+    current = situation.state.current(after.deployment)
+    if after.release is not None and (
+        reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
+    ):
+        return reasons
+    if current and not allow_drops and (reasons := needless_harm(situation, current, after)):
+        return reasons
+    return handovers.pinned_by(situation, current, after, switches) or standbys.lost_standbys(
+        situation, before.routing, after.routing, switches
+    )
 
 
 def _detour_ahead_of_a_drain(
@@ -320,6 +363,7 @@ def record_detour(
     """Put a detour in its deployment's timeline, unless only backups have moved."""
     release, crossed = situation.state.release(after.release), sorted(before.routing.carrying & avoided)
     if release and crossed:
+        situation.memory.detoured_s = situation.now_s
         note_detour(situation, after.deployment, crossed)
         details = {"deployment": after.deployment, "version": release.version, "switches": tuple(crossed)}
         situation.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)

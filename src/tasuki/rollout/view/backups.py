@@ -8,7 +8,7 @@ from tasuki.place import Chain, Network, Outage, Placement, each_copy, redundanc
 from tasuki.place.redundancy import CopiesInView, HostRows
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import cached_while_alive, mapped
-from tasuki.rollout.model.plans import ReleasePlan
+from tasuki.rollout.model.plans import ReleasePlan, plans_of
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -57,9 +57,19 @@ def alternatives_by_switch(
     return found
 
 
+def all_alternatives(situation: Situation) -> Mapping[str, list[frozenset[str]]]:
+    """Give the sets of backups that each switch is in, for all that serve, less those that stay away."""
+    away, found = situation.state.requested().union(situation.observed.down), defaultdict(list)
+    releases = (each for plan in plans_of(situation.state).values() if plan.serving for each in plan.releases)
+    for group in set[frozenset[str]]().union(*(_alternatives(each, situation.network) for each in releases)):
+        for switch in (left := group - away):
+            found[switch].append(left)
+    return found
+
+
 def should_await_a_return(groups: Collection[frozenset[str]], away: Set[str], returning: Set[str]) -> bool:
     """Say whether a switch in these sets would take a last backup now, and not once others are back."""
-    return any(len(group - away) <= 2 and not group.isdisjoint(returning) for group in groups)
+    return any(redundancy.awaits_a_return(group, away, returning) for group in groups)
 
 
 def spent_by(situation: Situation, chain: Chain, placement: Placement) -> tuple[Reason, ...]:

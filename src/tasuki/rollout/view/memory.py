@@ -104,6 +104,10 @@ class Memory:
     """When the last slow step ended that had failed to claim a switch."""
     claimed_s: float = -math.inf
     """When a switch was last claimed."""
+    detoured_s: float = -math.inf
+    """When some traffic was last given a detour, or a crowd of first versions was about to need some."""
+    claimed_promptly: dict[str, int] = field(default_factory=dict)
+    """By switch, the pipeline that it held when it was last claimed ahead of its detours."""
     could_wait_s: float = -math.inf
     """When a step was last allowed to wait for workers."""
     taken_in: tuple[TableToken, int] | None = None

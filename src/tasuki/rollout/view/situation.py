@@ -103,6 +103,10 @@ class Situation:
         in_reach: frozenset[str] = known[Situation.reprogramming]
         return in_reach - self.state.under_maintenance() if self.state.maintenance else in_reach
 
+    def claimed_for_loading(self) -> frozenset[str]:
+        """Return those of the `reprogramming` switches that are still being emptied."""
+        return self.reprogramming().intersection(self.switches_in(AdminState.DRAINING))
+
     def returning(self) -> frozenset[str]:
         """Return the switches that packets may wait for.
 
