@@ -7,7 +7,7 @@ import pytest
 from tasuki.fabric import Reason
 from tasuki.place import Network, Occupancy
 from tasuki.place.hosts import Site
-from tasuki.place.hosts.wave import Wave
+from tasuki.place.hosts.wave import PlannedWave
 from tasuki.rollout import RouteBatch, SituationJob
 from tasuki.rollout.registers import standbys
 from tests.rollout.scenario import MODEL, Scenario, small_clos
@@ -86,7 +86,7 @@ def test_a_placement_foresees_that_the_last_two_of_a_pods_four_ways_wait(out, wa
     cluster = Scenario(small_clos(planes=4))
     ways = [f"pod0-agg{plane}" for plane in range(4)]
     room = Occupancy(away=frozenset(ways[:out]), alternatives={each: [frozenset(ways)] for each in ways})
-    wave = Wave(Site(Network(cluster.fabric), cluster.build("a", "x").chain, room))
+    wave = PlannedWave(Site(Network(cluster.fabric), cluster.build("a", "x").chain, room))
     assert wave.waiting.sum() == waiting
 
 

@@ -76,6 +76,7 @@ def step(given: Situation) -> Procedure[State]:
     if not restarts.awaiting_a_rack(situation):
         situation = yield from _roll_out(situation, has_news=has_news, has_laid_repairs=bool(repairs))
 
+    yield ForSlice()
     _forget(situation)
     with situation.containing_faults(None):
         machines.advance(situation)

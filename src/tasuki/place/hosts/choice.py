@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
 from tasuki.place.hosts.room import HostRoom
-from tasuki.place.hosts.wave import Wave
+from tasuki.place.hosts.wave import PlannedWave
 from tasuki.place.model import Chain, Copies, Copy
 from tasuki.place.network import FAR, Mask, NetworkView, Vector
 from tasuki.place.routes import TrafficMatrix
@@ -105,7 +105,7 @@ class Chooser:
         self._scale = _PRICE_WHEN_HOPS_BIND if tactics.hops_bind else 1.0
         self._traffic = TrafficMatrix(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
-        self._second_wave, self._wave = prices.waits.copy(), Wave(room.site)
+        self._second_wave, self._wave = prices.waits.copy(), PlannedWave(room.site)
         kept_hosts = (copy.switch for copies in kept for copy in copies)
         self._transit = Transit(view) if tactics.hops_bind else Transit.of(view, chain, kept_hosts)
         self._mean_ends = mean_ends(self._transit, self._traffic, self._traffic.mbps)

@@ -4,7 +4,7 @@ from tasuki.place.hosts.room import Site
 from tasuki.place.redundancy import awaits_a_return
 
 
-class Wave:
+class PlannedWave:
     """The switches that are out together: those that are `away` already, and those that are added.
 
     `waiting` marks each other switch that the planner would hold back until one of them has returned.
