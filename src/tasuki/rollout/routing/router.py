@@ -205,6 +205,7 @@ class Router:
         if job.is_explicit and self._is_schedule_void(situation, deployment, routing):
             job = unscheduled
             routing = yield from self._route_with_cells(situation, release, job)
+        yield ForSlice()
         # Routes with fewer backups, or with fewer members for a register, are better than no routes, and
         # better than leaving a later generation no entries.
         lacked_entries = job.without_bypasses
