@@ -15,10 +15,10 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-_CONTROL_AHEAD_BY = 15
+_CONTROL_AHEAD_BY = 19
 _NODES_BEHIND_BY = 5
-# A busy node goes up to 10 ahead of an idle one: see emulator/engine/native/weight.c.
-_HOSTS_AHEAD_BY = 11
+# A busy node that is behind goes up to 14 ahead of an idle one: see emulator/engine/native/weight.c.
+_HOSTS_AHEAD_BY = 15
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 # One core in this many is kept from the nodes, up to the most that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4

@@ -31,6 +31,8 @@ LEASE_HEAD = struct.Struct("<QHHdQH??")
 
 The way back follows, with two bytes for each link.
 """
+URGENCY_UNIT = 1 << 13
+"""The top bits of a lane's group say how far the lane is behind. Only datapaths use them: see native/leases.c."""
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
@@ -90,7 +92,7 @@ def decode_lease(body: bytes) -> LeaseProbe | LeaseReply:
         way_back = tuple(link for (link,) in struct.iter_unpack("<H", body[LEASE_HEAD.size :]))
     except struct.error as error:
         raise InputError(f"A neighbour sent a probe or an answer that cannot be read: {error}.") from error
-    about = generation, ingress_tag, group, sent_s, weight, way_back
+    about = generation, ingress_tag, group % URGENCY_UNIT, sent_s, weight, way_back
     return LeaseReply(*about, last) if is_reply else LeaseProbe(*about, tag, last)
 
 

@@ -9,6 +9,9 @@ freed some, and settle at a full machine.
 
 A rate takes a fifth of a second to measure, and a surge that goes unbatched so long overloads the machine.
 So the datapaths also count their batches, and take the longest interval as soon as there are too many.
+
+A machine that falls behind even at the longest interval doubles it until it has caught up. That frees a tenth
+of the cores, and costs less delay than the backlog would.
 See journal/decisions/batch-interval.md.
 """
 
@@ -21,6 +24,8 @@ from tasuki.emulator.datapath import BatchBudget
 # Each divides the next, so the instants at which two endpoints read fall together even if they disagree.
 INTERVALS_S = (0, 0.0025, 0.005, 0.01, 0.02, 0.04)
 LONGEST_BATCH_S = INTERVALS_S[-1]
+CATCHING_UP_BATCH_S = 2 * LONGEST_BATCH_S
+_CATCHING_UP_FOR_S = 3.0
 
 # The processor time, over a whole route and back by the standbys, of one packet and of one batch's wake-ups.
 _PACKET_S, _BATCH_S = 3.5e-6, 300e-6
@@ -56,6 +61,7 @@ class IngressRates:
     def __init__(self) -> None:
         self._words = memoryview(mmap.mmap(-1, (1 + _ROWS) * _ROW_WORDS * 8)).cast("d")
         self._budget = memoryview(mmap.mmap(-1, 2 * 8)).cast("d")
+        self._behind_until = memoryview(mmap.mmap(-1, 8)).cast("d")
 
     def budget(self, cores: int) -> BatchBudget:
         batch_s = _BATCH_S / (_SURGE_SHARE_OF_CORES * cores)
@@ -64,6 +70,13 @@ class IngressRates:
     def post(self, device_id: int, ports_pps: Collection[float], now: float) -> None:
         batches_per_s = (sum(min(pps, 1 / s) if s else pps for pps in ports_pps) for s in INTERVALS_S)
         self._row(1 + device_id % _ROWS)[:] = array("d", (now + _GOOD_FOR_S, sum(ports_pps), *batches_per_s))
+
+    def note_behind(self, now: float) -> None:
+        """Some endpoint has a backlog that the machine's crowded cores may have caused."""
+        self._behind_until[0] = now + _CATCHING_UP_FOR_S
+
+    def is_behind(self, now: float) -> bool:
+        return now < self._behind_until[0]
 
     def batch_interval_s(self, cores: int, now: float) -> float:
         if self._row(0)[0] <= now:

@@ -21,7 +21,7 @@ import msgspec
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
 from tasuki.emulator.engine import connected_socket, spread_datagrams
-from tasuki.emulator.node.batching import LONGEST_BATCH_S, MACHINE_RATES
+from tasuki.emulator.node.batching import CATCHING_UP_BATCH_S, LONGEST_BATCH_S, MACHINE_RATES
 from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
@@ -103,6 +103,7 @@ class Hosts:
         self._measured_at = time.monotonic()
         self._admitted: dict[int, list[int]] = {}
         self._offered: Counter[int] = Counter()
+        self._busiest_pps = 0.0
         self._next_step: asyncio.TimerHandle | None = None
         self._next_look: asyncio.TimerHandle | None = None
         self._notices = sockets[0] if sockets else notice_socket(directory, name)
@@ -288,6 +289,7 @@ class Hosts:
         for vni, policer in self._policers.items():
             for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
                 limit.admitted_pps = packets / window_s
+        self._busiest_pps = max(self._offered.values(), default=0) / window_s
         self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
         MACHINE_RATES.post(self._device_id, [sum(each) / window_s for each in self._admitted.values()], now)
         self._measured_at, self._admitted, self._offered = now, {}, Counter()
@@ -297,8 +299,11 @@ class Hosts:
 
     def _judge_backlogs(self, now: float) -> None:
         """Sheds the lanes that are overloaded. Any backlog on a full machine limits everyone's excess."""
-        for vni, group in self._backlogs.overloaded(self._datapath.lane_backlogs(), now):
+        backlogs = self._datapath.lane_backlogs()
+        for vni, group in self._backlogs.overloaded(backlogs, now):
             self._datapath.shed_lane(vni, group)
+        if backlogs and self._load and self._load.is_crowded(now):
+            MACHINE_RATES.note_behind(now)
         if (stood_s := self._backlogs.longest_stood_s(now)) and self._load and self._load.is_full(now):
             tell_relay(self._directory, self._name, stood_s)
 
@@ -356,7 +361,7 @@ class Hosts:
         for sock, vni, trains in self._intake.sources():
             policer = None if vni is None else self._policers.get(vni)
             deployment = policer.deployment if policer else NO_DEPLOYMENT
-            phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S
+            phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * CATCHING_UP_BATCH_S
             self._datapath.set_intake(sock.fileno(), interval_s, phase_s, trains.fileno() if trains else -1)
 
     def _batch_interval_s(self, now: float) -> float:
@@ -365,6 +370,8 @@ class Hosts:
         interval_s = MACHINE_RATES.batch_interval_s(self._cores, now)
         if interval_s < LONGEST_BATCH_S:  # The load is dear to read.
             return max(interval_s, self._load.least_batch_interval_s(now))
+        if MACHINE_RATES.is_behind(now) and self._intake.has_room_for(self._busiest_pps * CATCHING_UP_BATCH_S):
+            return CATCHING_UP_BATCH_S
         return interval_s
 
     def _send(self, port: Port, records: bytes) -> int:

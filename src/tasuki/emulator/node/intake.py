@@ -56,6 +56,8 @@ TRAINS_FROM_PPS = 2000
 LONGEST_TRAIN = 128
 
 _VNI_OFFSET_BYTES = 4
+# The kernel charges a socket this much for a full-sized datagram. At a quarter full, a socket loses its trains.
+_DATAGRAM_CHARGE_BYTES, _BATCHES_IN_A_BUFFER = 2304, 4
 SO_TIMESTAMPNS = 35  # Linux's, which the socket module lacks.
 
 
@@ -190,6 +192,14 @@ class Intake:
             other = None if queue.takes_trains or queue.vni is None else trains.get(queue.vni)
             yield IntakeSource(queue.socket, queue.vni, other)
 
+    def has_room_for(self, datagrams: float) -> bool:
+        """Says whether a port's batch of this size leaves its socket most of its room, for stalls."""
+        return datagrams * _DATAGRAM_CHARGE_BYTES * _BATCHES_IN_A_BUFFER <= self._buffer_bytes
+
+    @property
+    def _buffer_bytes(self) -> int:
+        return self._queues[0].socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+
     def deployment_at(self, descriptor: int) -> str:
         """Returns a socket's deployment. The socket that takes all other VNIs has none."""
         owners = (queue.deployment for queue in self._queues if queue.socket.fileno() == descriptor)
@@ -287,9 +297,8 @@ class Intake:
 
     def _may_take_trains(self) -> bool:
         """A filter sees only a train's first datagram, so whoever passes it must be welcome at every port."""
-        buffer_bytes = self._queues[0].socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
         senders = {senders_of(vni, self._sender_rules) for vni in self._deployments}
-        return buffer_bytes >= SMALLEST_BUFFER_BYTES and len(senders) <= 1
+        return self._buffer_bytes >= SMALLEST_BUFFER_BYTES and len(senders) <= 1
 
     def _start_trains(self, vnis: set[int]) -> None:
         if self._machine is None:

@@ -58,6 +58,10 @@ class MachineLoad:
         self._measure(now)
         return self._load > _FULL
 
+    def is_crowded(self, now: float) -> bool:
+        self._measure(now)
+        return self._recent_peak >= _CROWDED
+
     def note_starved(self, stood_s: float, now: float) -> None:
         """Some node lacks a core, and its queue has stood for `stood_s`.
 
@@ -68,10 +72,10 @@ class MachineLoad:
 
     def least_batch_interval_s(self, now: float) -> float:
         """Returns the interval that a machine short of cores needs, however few packets it carries."""
-        self._measure(now)
+        is_crowded = self.is_crowded(now)
         if now < self._starved_until:
             return LONGEST_BATCH_S
-        return _CROWDED_BATCH_S if self._recent_peak >= _CROWDED else 0
+        return _CROWDED_BATCH_S if is_crowded else 0
 
     def export_interval_s(self, now: float) -> float:
         self._measure(now)

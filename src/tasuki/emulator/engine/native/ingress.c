@@ -16,8 +16,9 @@ static LaneHold *find_hold(Loop *self, i64 key, i64 group) {
     return NULL;
 }
 
-bool loop_has_held(Loop *self, Rule *rule, size_t group) {
-    return find_hold(self, rule->key, group);
+u64 loop_held_packets(Loop *self, Rule *rule, size_t group) {
+    LaneHold *hold = find_hold(self, rule->key, group);
+    return hold ? held_packets(hold) : 0;
 }
 
 static inline bool needs_a_lease(Rule *rule, Exit *exit) {

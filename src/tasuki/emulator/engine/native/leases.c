@@ -16,6 +16,11 @@ static const u64 WHOLE_PROBE = 1ull << 62;
 static const double PERIOD_S = 0.2, AWAITS_A_BATCH_S = 0.05;
 enum { MOST_PARTS = 64, MOST_HOPS = 1024, MOST_UNSENT_BYTES = 4 << 20 };
 
+/* The top bits of a probe's `group` are its lane's *urgency*, which rises by one for each `DELAY_STEP_S` that the lane is
+ * behind. It only weighs the nodes on the lane's way: see weight.c. A switch passes the whole field on, and back. */
+enum { URGENCY_SHIFT = 13, MOST_URGENCY = 7 };
+static const double DELAY_STEP_S = 0.25;
+
 /* `LEASE_HEAD` in tasuki.emulator.datapath.frames. A probe's `flag` is `ends_here`, and a reply's `is_granted`. */
 typedef struct __attribute__((packed)) {
     u64 generation;
@@ -159,6 +164,7 @@ static Link *link_of_lane(Datapath *self, Rule *rule, size_t group) {
 
 static bool take_grant(Datapath *self, Head head) {
     Rule *rule = rule_with_tag(self->loop, head.ingress_tag);
+    head.group %= 1 << URGENCY_SHIFT;
     if (!head.flag || head.weight != WHOLE_PROBE || !rule || !link_of_lane(self, rule, head.group) ||
         !is_of_generation(self, rule->tag, head.generation))
         return false;
@@ -177,6 +183,7 @@ bool serve_lease(Datapath *self, Link *link, Frame body) {
         return false;
     memcpy(&head, body.bytes, sizeof head);
     head = reordered(head);
+    note_urgency(head.group >> URGENCY_SHIFT, self->now);
     Frame way_back = from(body, sizeof head);
     if (!head.is_reply)
         return serve_probe(self, link, head, way_back);
@@ -189,6 +196,14 @@ static double end_of_period(double now, u64 generation) {
     return now + PERIOD_S - fmod(now + generation % 1024 * GOLDEN_RATIO * PERIOD_S, PERIOD_S);
 }
 
+static u16 urgency_of_lane(Datapath *self, Rule *rule, size_t group) {
+    Window *window = window_of(rule, group);
+    if (!window)
+        return 0;
+    review_window(window, &((Renewals *)rule->renewals.buf)->lanes[group], self->now, false);
+    return fmin(delay_of_lane(window, self->now, loop_held_packets(self->loop, rule, group)) / DELAY_STEP_S, MOST_URGENCY);
+}
+
 static void probe_port(Datapath *self, Rule *rule, u64 generation) {
     Renewals *port = rule->renewals.buf;
     for (size_t group = 0; group < lane_count(rule); group++) {
@@ -196,7 +211,8 @@ static void probe_port(Datapath *self, Rule *rule, u64 generation) {
         if (!link || self->now < port->lanes[group].probed_s + PERIOD_S / 2)
             continue;
         port->lanes[group].probed_s = self->now;
-        Head head = {generation, rule->tag, group, {self->now}, WHOLE_PROBE, find_exit(rule, group)->tag, false, false};
+        const u16 lane = group | urgency_of_lane(self, rule, group) << URGENCY_SHIFT;
+        Head head = {generation, rule->tag, lane, {self->now}, WHOLE_PROBE, find_exit(rule, group)->tag, false, false};
         send_ahead(self, link, head, (Frame){0});
     }
     rule->renew_at = end_of_period(self->now, generation);
@@ -207,7 +223,7 @@ static double renew_port(Datapath *self, Rule *rule) {
     Renewals *port = rule->renewals.buf;
     Sender *sender = sender_with_tag(self, rule->tag);
     for (size_t group = 0; group < lane_count(rule); group++)
-        if (loop_has_held(self->loop, rule, group))
+        if (loop_held_packets(self->loop, rule, group))
             port->entered_s = self->now;
     if (!sender || self->now >= port->entered_s + RESTING_AFTER_S)
         return INFINITY;

@@ -113,8 +113,8 @@ void loop_begin_turn(Loop *);
 /* If it `may_shed`, it returns false and counts nothing when the packet's lane has too long a backlog for it. */
 bool loop_enter(Loop *, Frame datagram, u16 excess, bool may_shed);
 
-/* Whether packets of a VNI's group wait for its lease. */
-bool loop_has_held(Loop *, Rule *, size_t group);
+/* Returns how many packets of a VNI's group wait for its lease or its window. */
+u64 loop_held_packets(Loop *, Rule *, size_t group);
 /* Sends on a turn's worth from each hold whose lane has a lease. */
 void loop_release_held(Loop *);
 /* Returns when that can next send anything, unless an answer comes sooner. */

@@ -214,7 +214,8 @@ PyObject *sort_batch_by_marks(PyObject *module, PyObject *arguments);
 
 /* weight.c */
 PyObject *weigh_by_cpu_use(PyObject *module, PyObject *arguments);
-void follow_cpu_use(double now); /* for a datapath's thread */
+void follow_cpu_use(double now); /* This and the next are for a datapath's thread. */
+void note_urgency(int urgency, double now);
 
 /* traffic.c */
 PyObject *make_packets(PyObject *module, PyObject *arguments);

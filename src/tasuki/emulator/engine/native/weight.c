@@ -1,11 +1,14 @@
-/* Gives a node weight with the scheduler in proportion to the processor time that it takes.
+/* Gives a node weight with the scheduler in proportion to the processor time that it takes, and more while one of the
+ * lanes through it is behind.
  *
  * With equal weights, a machine that is briefly short of cores still gives a light node all that it asks for. The whole
- * shortage then falls on the few heaviest nodes, whose queues overflow. With these weights all nodes fall a little behind.
+ * shortage then falls on the few heaviest nodes, whose queues overflow. Weights by use alone only keep the shares as they
+ * are, since a lane that its window slows down uses less. So each step of a lane's urgency adds a step of weight on its
+ * whole way. The lane that is furthest behind then catches up, and a shortage costs all lanes some delay before any is shed.
  * Python's thread gets the same weight, since packets wait while it holds the lock.
  *
  * Like the priorities of tasuki.system.priorities, this needs the right to lower a niceness, and does nothing without it.
- * See journal/decisions/weighing-nodes.md.
+ * See journal/decisions/weighing-nodes.md and sharing-a-shortage.md.
  */
 #include "records.h"
 #include <math.h>
@@ -19,11 +22,14 @@ enum { MOST_STEPS = 8 };
  * its hosts send, and no probe sees what waits for it to deliver. */
 static const double RACKS_WEIGHT = 4;
 enum { MOST_STEPS_OF_A_RACK = 10 };
+/* Urgency takes a node so far beyond those limits. It lasts for two periods of probes, and a little more. */
+enum { MOST_FURTHER_STEPS = 4 };
+static const double URGENT_FOR_S = 0.5;
 
 /* Only a process that is one node is weighed, so one thread uses these. It is `steps` ahead of its usual niceness. */
 static bool is_weighed, is_a_rack;
-static int usual_niceness, steps;
-static double measured_at, measured_cpu_s;
+static int usual_niceness, steps, urgency;
+static double measured_at, measured_cpu_s, urgent_until;
 
 PyObject *weigh_by_cpu_use(PyObject *Py_UNUSED(module), PyObject *arguments) {
     int is_endpoint = false;
@@ -35,6 +41,11 @@ PyObject *weigh_by_cpu_use(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+void note_urgency(int of_a_lane, double now) {
+    if (is_weighed && (of_a_lane >= urgency || now > urgent_until))
+        urgency = of_a_lane, urgent_until = now + URGENT_FOR_S;
+}
+
 void follow_cpu_use(double now) {
     if (!is_weighed || now - measured_at < WINDOW_S)
         return;
@@ -42,7 +53,9 @@ void follow_cpu_use(double now) {
     clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
     const double cpu_s = used.tv_sec + used.tv_nsec * 1e-9, cores = (cpu_s - measured_cpu_s) / (now - measured_at);
     const double weight = fmax(cores / USUAL_CORES * (is_a_rack ? RACKS_WEIGHT : 1), 1);
-    const int due_steps = fmin(log(weight) / log(STEP_WEIGHT), is_a_rack ? MOST_STEPS_OF_A_RACK : MOST_STEPS);
+    const int most_steps = is_a_rack ? MOST_STEPS_OF_A_RACK : MOST_STEPS;
+    const int steps_for_use = fmin(log(weight) / log(STEP_WEIGHT), most_steps);
+    const int due_steps = Py_MIN(steps_for_use + (now > urgent_until ? 0 : urgency), most_steps + MOST_FURTHER_STEPS);
     measured_at = now, measured_cpu_s = cpu_s;
     if (due_steps == steps)
         return;

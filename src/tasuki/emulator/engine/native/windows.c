@@ -69,6 +69,13 @@ bool has_a_slow_way(const Window *self, double now_s) {
     return now_s < self->slow_until;
 }
 
+double delay_of_lane(const Window *self, double now_s, u64 held_packets) {
+    if (self->is_overloaded)
+        return 0;
+    const double in_fabric_s = self->flight_count ? now_s - self->flights[self->first_flight % MOST_FLIGHTS].last_s : 0;
+    return in_fabric_s + held_packets / size_of(self) * WINDOW_S;
+}
+
 void note_sent(Window *self, const LaneProbes *probes, double now_s, u64 packets) {
     /* A probe goes with a batch, and stands for that batch too. */
     const double last_s = self->flight_count ? flight(self, self->flight_count - 1)->last_s : -INFINITY;

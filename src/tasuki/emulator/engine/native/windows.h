@@ -47,5 +47,8 @@ double release_due_at(const Window *, double now_s);
 bool is_ample_backlog(const Window *, double now_s, u64 held_packets);
 /* Whether an answer has lately come while the window was in force. The lane then has a way, even if its lease has lapsed. */
 bool has_a_slow_way(const Window *, double now_s);
+/* Returns how far the lane is behind: the age of its oldest packets with no answer, and the time to send its hold.
+ * An overloaded lane is shed instead of catching up, so it is not behind. */
+double delay_of_lane(const Window *, double now_s, u64 held_packets);
 void note_sent(Window *, const LaneProbes *, double now_s, u64 packets);
 void note_released(Window *, const LaneProbes *, double now_s, u64 packets);
