@@ -5,15 +5,16 @@ import time
 
 import pytest
 
-from tasuki.emulator.datapath import Rate, native_datapath
+from tasuki.emulator.datapath import Rate, frames, native_datapath
 from tasuki.emulator.engine import send_datagrams
 from tasuki.forwarding.leases import WHOLE_PROBE, PortLeases
+from tasuki.forwarding.messages import LeaseReply
 from tasuki.forwarding.packets import GroupExit, IngressRule, PacketEvent, record, vxlan_header
 from tasuki.forwarding.room import MOST_BUFFERED_BYTES
-from tests.emulator.datapath.test_datapath import NEXT_TAG, NO_LIMIT, OUT, VNI, Bench
+from tests.emulator.datapath.test_datapath import NEXT_TAG, NO_LIMIT, OUT, VNI, Bench, frame
 from tests.support.waiting import PATIENCE_S
 
-ENTRANCE, LATE_S, SPARE_PACKETS, BURST = 9, 0.51, 2048, 500
+ENTRANCE, LATE_S, SPARE_PACKETS, BURST, GENERATION = 9, 0.51, 2048, 500, 3
 
 
 class Rack(Bench):
@@ -55,6 +56,14 @@ class Rack(Bench):
     def answer(self):
         if (sent_s := self.leases.start_probe(0)) is not None:
             self.leases.grant(0, sent_s, WHOLE_PROBE)
+
+    def next_probe(self):
+        """From now on the datapath probes the lane itself. Returns the fields of a probe."""
+        self.datapath.add_sender(GENERATION, 0, ENTRANCE, 1, [])
+        self.enter(bytes(14))
+        self.feed(frame(frames.PROBE), OUT)  # The lane's probe goes ahead of the link's answer.
+        probes = (body for kind, body in self.frames_on(OUT) if kind == frames.LEASE)
+        return frames.LEASE_HEAD.unpack(next(probes))
 
     def fill_the_hold(self):
         for frame_bytes, most_packets in ((1400, MOST_BUFFERED_BYTES // 1400), (14, BURST)):
@@ -154,3 +163,24 @@ def test_a_new_generation_does_not_open_a_full_window(rack):
     rack.route(ENTRANCE + 1)
     rack.offer(10 * BURST)
     assert len(rack.arrived) == SPARE_PACKETS
+
+
+@pytest.mark.parametrize(("is_overloaded", "urgency"), [(False, 7), (True, 0)])
+def test_a_lane_that_is_far_behind_is_urgent_until_it_is_shed(rack, is_overloaded, urgency):
+    rack.fall_behind()
+    rack.offer(20 * BURST)
+    if is_overloaded:
+        rack.datapath.shed_lane(VNI, 0)
+    assert divmod(rack.next_probe()[2], frames.URGENCY_UNIT) == (urgency, 0)
+
+
+def test_the_answer_to_an_urgent_probe_is_for_its_lane_in_the_datapath_and_in_python(rack):
+    rack.fall_behind()
+    rack.offer(20 * BURST)
+    generation, tag, group, sent_s, weight, *_ = rack.next_probe()
+    assert group >= frames.URGENCY_UNIT
+    answer = frames.LEASE_HEAD.pack(generation, tag, group, sent_s, weight, 0, True, True)
+    assert frames.decode_lease(answer) == LeaseReply(GENERATION, ENTRANCE, 0, sent_s, WHOLE_PROBE, (), True)
+    assert rack.leases.is_awaited(0, sent_s)
+    rack.feed(frame(frames.LEASE, answer), OUT)
+    assert not rack.leases.is_awaited(0, sent_s)

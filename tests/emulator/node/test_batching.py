@@ -42,3 +42,12 @@ def test_an_endpoint_sees_the_rates_of_the_other_processes_of_its_machine():
     other.join()
     rates.post(8, [10], now=1)
     assert rates.batch_interval_s(29, now=1) > 0
+
+
+@pytest.mark.parametrize(("pps", "usual_s", "behind_s"), [(3_000_000, 0.04, 0.08), (30_000, 0, 0)])
+def test_a_busy_machine_doubles_its_longest_interval_while_any_endpoint_is_behind(pps, usual_s, behind_s):
+    rates = _rates(pps, 400)
+    other = multiprocessing.get_context("fork").Process(target=rates.note_behind, args=(0,))
+    other.start()
+    other.join()
+    assert [rates.batch_interval_s(29, now) for now in (1, 3.5)] == [behind_s, usual_s]

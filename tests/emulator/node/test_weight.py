@@ -20,11 +20,20 @@ datapath.lock()
 datapath.add_link(1, 1e9, 1e9, 0)
 datapath.set_session(1, near.fileno())
 datapath.unlock(0)
-while os.getpriority(os.PRIO_PROCESS, 0) == usual:
-    far.send(frames.ALIVE_FRAME)
+{work}
 print("ahead" if os.getpriority(os.PRIO_PROCESS, 0) < usual else "behind")
 while os.getpriority(os.PRIO_PROCESS, 0) != usual:
     far.send(frames.ALIVE_FRAME)
+    time.sleep(0.1)
+"""
+BUSY = """
+while os.getpriority(os.PRIO_PROCESS, 0) == usual:
+    far.send(frames.ALIVE_FRAME)
+"""
+ON_AN_URGENT_LANE = """
+probe = frames.LEASE_HEAD.pack(1, 1, 7 * frames.URGENCY_UNIT, 0, 1, 1, False, False)
+while os.getpriority(os.PRIO_PROCESS, 0) == usual:
+    far.send(frames.HEADER.pack(frames.LEASE, len(probe)) + probe)
     time.sleep(0.1)
 """
 
@@ -35,8 +44,10 @@ def may_lower_niceness():
     )
 
 
-def test_a_node_goes_ahead_while_it_is_busy_and_then_back():
+@pytest.mark.parametrize("work", [BUSY, ON_AN_URGENT_LANE], ids=["busy", "urgent"])
+def test_a_node_goes_ahead_while_it_is_busy_or_its_lane_is_behind_and_then_back(work):
     if os.nice(0) == -20 or not may_lower_niceness():
         pytest.skip("needs the right to lower a niceness")
-    node = subprocess.run([sys.executable, "-c", NODE], capture_output=True, check=True, timeout=PATIENCE_S)
+    command = [sys.executable, "-c", NODE.format(work=work)]
+    node = subprocess.run(command, capture_output=True, check=True, timeout=PATIENCE_S)
     assert node.stdout == b"ahead\n"

@@ -75,14 +75,13 @@ class IngressRates:
         """Some endpoint has a backlog that the machine's crowded cores may have caused."""
         self._behind_until[0] = now + _CATCHING_UP_FOR_S
 
-    def is_behind(self, now: float) -> bool:
-        return now < self._behind_until[0]
-
     def batch_interval_s(self, cores: int, now: float) -> float:
         if self._row(0)[0] <= now:
             self._add_up(now)
         _, pps, *batches_per_s = self._row(0)
-        return batch_interval_s(pps, batches_per_s, cores)
+        interval_s = batch_interval_s(pps, batches_per_s, cores)
+        is_behind = interval_s == LONGEST_BATCH_S and now < self._behind_until[0]
+        return CATCHING_UP_BATCH_S if is_behind else interval_s
 
     def _add_up(self, now: float) -> None:
         expiries = enumerate(self._words[_ROW_WORDS::_ROW_WORDS], start=1)

@@ -370,8 +370,8 @@ class Hosts:
         interval_s = MACHINE_RATES.batch_interval_s(self._cores, now)
         if interval_s < LONGEST_BATCH_S:  # The load is dear to read.
             return max(interval_s, self._load.least_batch_interval_s(now))
-        if MACHINE_RATES.is_behind(now) and self._intake.has_room_for(self._busiest_pps * CATCHING_UP_BATCH_S):
-            return CATCHING_UP_BATCH_S
+        if interval_s > LONGEST_BATCH_S and not self._intake.has_room_for(self._busiest_pps * interval_s):
+            return LONGEST_BATCH_S
         return interval_s
 
     def _send(self, port: Port, records: bytes) -> int:
