@@ -1,4 +1,4 @@
-"""Does one job's independent pieces on several cores, in forks that live only as long as their pieces.
+"""Does one job's independent pieces on several cores, in forks or threads that last no longer than those.
 
 A fork only saves time. Whatever it fails to deliver is done in the caller's process, so results, errors and
 limits are those of `map`.
@@ -10,6 +10,7 @@ import pickle
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, NoReturn, Protocol, TypeVar
 
@@ -47,6 +48,25 @@ def side_by_side(
         for share, connection in zip(shares, connections, strict=True):
             yield from (done := _results(connection, deadline_s))
             yield from map(work, share[len(done) :])
+
+
+@contextlib.contextmanager
+def in_threads(count: int) -> Iterator[Mapper]:
+    """Give a mapper with so many threads beside the caller's, for work that releases the interpreter's lock.
+
+    The caller takes each item that no thread has begun, so it never waits for a thread to get a core.
+    """
+
+    def mapper(work: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+        offered = [threads.submit(work, item) for item in items[1:]]
+        results = dict(enumerate(map(work, items[:1])))
+        for number, offer in reversed(list(enumerate(offered, 1))):
+            if offer.cancel():
+                results[number] = work(items[number])
+        return [results[n] if n in results else offered[n - 1].result() for n in range(len(items))]
+
+    with ThreadPoolExecutor(max(1, count)) as threads:
+        yield mapper
 
 
 @contextlib.contextmanager

@@ -473,7 +473,7 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     at_last = walk(&w, start, moves, last, best, &at_best);
     Py_END_ALLOW_THREADS
     Py_ssize_t size = 2 * w.units * sizeof(int64_t);
-    PyObject *result = Py_BuildValue("y#Ly#LL", last, size, (long long)at_last.worst_bits,
+    PyObject *result = Py_BuildValue("y#LLy#LL", last, size, (long long)at_last.worst_bits, (long long)at_last.rank,
         best, size, (long long)at_best.worst_bits, (long long)at_best.rank);
     free(column);
     return result;

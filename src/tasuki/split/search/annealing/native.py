@@ -2,14 +2,18 @@
 
 from array import array
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import accumulate, chain
+from operator import itemgetter
 
 from tasuki.split.search.annealing import _walk
 from tasuki.split.search.annealing.adjacency import Adjacency
 from tasuki.split.search.annealing.prices import CostTables
 from tasuki.split.search.annealing.walk import Walked
 from tasuki.split.search.graph import Assignment
+from tasuki.system.side_by_side import Mapper, one_by_one
+
+_rank = itemgetter(2)
 
 
 class NativeWalk:
@@ -19,16 +23,24 @@ class NativeWalk:
         self._encoded = lru_cache(maxsize=1)(self._encode_classes)
 
     def __call__(self, prices: CostTables, start: Assignment, moves: int, seed: int) -> Walked:
+        return self.best_of(prices, start, moves, [seed], one_by_one)
+
+    def best_of(
+        self, prices: CostTables, start: Assignment, moves: int, seeds: Sequence[int], mapper: Mapper
+    ) -> Walked:
+        """Walk once for each seed, and return the best of their ends and the best of their best states.
+
+        A walk releases the interpreter's lock, so the `mapper` may use threads.
+        """
         state = array("q", start.segment_of + start.reruns).tobytes()
-        last, last_worst_bits, best, best_worst_bits, best_rank = _walk.run(
-            self._adjacency,
-            self._encoded(tuple(sorted(prices.classes))),
-            _encode_prices(prices),
-            state,
-            moves,
-            seed,
+        classes = self._encoded(tuple(sorted(prices.classes)))
+        walk = partial(_walk.run, self._adjacency, classes, _encode_prices(prices), state, moves)
+        walks = list(mapper(walk, seeds))
+        last, last_worst_bits, last_rank = min((each[:3] for each in walks), key=_rank)
+        best, best_worst_bits, best_rank = min((each[3:] for each in walks), key=_rank)
+        return Walked(
+            _assignment(last), last_worst_bits, last_rank, _assignment(best), best_worst_bits, best_rank
         )
-        return Walked(_assignment(last), last_worst_bits, _assignment(best), best_worst_bits, best_rank)
 
     def _encode_classes(self, classes: tuple[int, ...]) -> tuple[bytes, bytes]:
         tables = self._classes.value_bits(classes), self._classes.overhead_bits[list(classes)]

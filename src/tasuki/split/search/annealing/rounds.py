@@ -29,7 +29,8 @@ from tasuki.split.search.problem import Solution, SplitProblem, Start
 _HOT, _WARM = 50.0, 7.0
 _FIRST_MOVES_PER_TABLE, _MOST_MOVES_PER_TABLE = 150, 2400
 _GROWTH = 1.6
-_MENDING = AnnealingRun(moves_per_table=300, heat=_WARM)
+_MENDING = AnnealingRun(moves_per_table=300, heat=_WARM, walkers=4)
+"""An edit waits for these runs. See journal/decisions/the-slowest-edit.md."""
 _SHEDDING = AnnealingRun(moves_per_table=400, heat=15, segment_weight=3)
 _HOT_SEGMENT_WEIGHTS, _WARM_SEGMENT_WEIGHTS = (0.4, 1.0, 0.2), (1.0, 1.0, 2.0)
 """What runs pay for a segment, round by round."""

@@ -14,6 +14,7 @@ from tasuki.split.search.classes import Watchlist
 from tasuki.split.search.graph import ANYWHERE, Assignment, UnitGraph, occupied_segments
 from tasuki.split.search.problem import Start
 from tasuki.split.search.recutting import Recutter
+from tasuki.system.side_by_side import Mapper, in_threads
 
 _COLD = 1.0
 _USUAL_UNITS_PER_TABLE = 2.5
@@ -29,13 +30,18 @@ Slots = tuple[KeptSlot, ...]
 
 
 class AnnealingRun(NamedTuple):
-    """How long a run is, how hot it starts, and what it pays for a segment, relative to the usual."""
+    """How long a run is, how hot it starts, and what it pays for a segment, relative to the usual.
+
+    Several `walkers` share its moves, side by side, and after each stretch all go on from the best one's
+    state (*go with the winners*). The result does not depend on how many cores they get.
+    """
 
     moves_per_table: float
     heat: float
     segment_weight: float = 1.0
     is_fierce: bool = False
     wanted_segments: int = 0
+    walkers: int = 1
 
 
 class Found(NamedTuple):
@@ -65,6 +71,11 @@ class Annealer:
 
     def run(self, state: Assignment, run: AnnealingRun, kept: Slots | None) -> Found:
         """Anneal from `state`, and return the best split of the coldest stretch, recut."""
+        with in_threads(run.walkers - 1) as mapper:
+            coldest = self._cool(state, run, kept, mapper)
+        return self.recut(coldest, kept)
+
+    def _cool(self, state: Assignment, run: AnnealingRun, kept: Slots | None, mapper: Mapper) -> Assignment:
         moves = int(run.moves_per_table * self._open_tables(state, kept))
         stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
         worst_bits = self._worst_bits(state)
@@ -78,12 +89,13 @@ class Annealer:
             state, slots = (state, kept) if kept else self._spaced_out(state)
             temperature = heat * (cold / heat) ** (stretch / (stretches - 1))
             prices = self.cost_model.prices(worst_bits, temperature, weights, slots, self._watchlist.watched)
-            walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
+            seeds = [self._random.getrandbits(64) for _ in range(run.walkers)]
+            walked = self._walk.best_of(prices, state, moves // stretches // run.walkers, seeds, mapper)
             found = self._noted(Found(walked.best, walked.best_rank, walked.best_worst_bits))
             state, worst_bits = walked.last, walked.last_worst_bits
             if not self._watchlist.is_complete:
                 worst_bits = self._worst_bits(state)
-        return self.recut(found.assignment, kept)
+        return found.assignment
 
     def recut(self, state: Assignment, kept: Slots | None, *, thorough: bool = False) -> Found:
         """Improve the worst cuts of `state` by minimum cuts."""

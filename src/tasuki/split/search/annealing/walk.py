@@ -31,10 +31,11 @@ _SEED_TRIES = 64
 
 
 class Walked(NamedTuple):
-    """Where the walk ended and what its worst cut was there, and the best state on the way."""
+    """Where the walk ended, and the best state on the way, each with its worst cut and its rank."""
 
     last: Assignment
     last_worst_bits: int
+    last_rank: int
     best: Assignment
     best_worst_bits: int
     best_rank: int
@@ -64,9 +65,8 @@ def walk(adjacency: Adjacency, prices: CostTables, start: Assignment, moves: int
             state, score = moved, next_score
             if score.rank < best_score.rank:
                 best, best_score = state, score
-    return Walked(
-        state.assignment(), score.worst_bits, best.assignment(), best_score.worst_bits, best_score.rank
-    )
+    last = state.assignment(), score.worst_bits, score.rank
+    return Walked(*last, best.assignment(), best_score.worst_bits, best_score.rank)
 
 
 class _Dice:
