@@ -214,9 +214,8 @@ class Cluster:
                 build = self._submitted.pop(ticket, None)
                 no_other = Refusal((Reason("unsupported", "Splits are made beforehand.", proven=True),))
                 return Compiled(build, {}) if build else no_other, 0.0
-            case RouteBatch(charges, jobs):
-                shares = [RouteBatch(charges, jobs[index::MOST_ROUTERS]) for index in range(MOST_ROUTERS)]
-                done = [self._work("routers", share) for share in shares if share.jobs]
+            case RouteBatch():
+                done = [self._work("routers", each) for each in job.portions_for(MOST_ROUTERS)]
                 routings = {name: routing for answer, _ in done for name, routing in answer.items()}
                 return routings, max(took_s for _, took_s in done)
         return self._work("placers", job)

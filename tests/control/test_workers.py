@@ -6,10 +6,12 @@ import multiprocessing
 import os
 import signal
 import time
+from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from structlog.testing import capture_logs
 
 from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.pool.worker import send_interim
@@ -66,6 +68,47 @@ async def test_routers_give_the_planners_own_routes_and_return_when_they_are_kil
         workers.start_routers()
         await until(lambda: workers.idle_routers == 2)
         assert await workers.route(batch) == expected
+
+
+def test_the_widest_deployments_are_routed_first_and_alone_and_each_is_routed_once():
+    job = detours(30)[1][0]
+    widths = [2] * 30 + [160] + [2] * 30 + [90]
+    chains = (chain_of([segment("s")], ["west"] * ports, name=str(n)) for n, ports in enumerate(widths))
+    batch = RouteBatch({}, tuple(replace(job, deployment=each.name, chain=each) for each in chains))
+    portions = [[each.deployment for each in portion.jobs] for portion in batch.portions_for(4)]
+    assert portions[:2] == [["30"], ["61"]]
+    assert sorted(int(name) for portion in portions for name in portion) == list(range(len(widths)))
+
+
+def compute_for(seconds, *_):
+    until_s = time.process_time() + seconds
+    while time.process_time() < until_s:
+        pass
+    return "routes"
+
+
+def stop_this_process(*_):
+    signal.raise_signal(signal.SIGSTOP)
+
+
+async def test_a_slow_router_is_waited_for_and_one_that_stands_still_is_not(monkeypatch):
+    monkeypatch.setattr("tasuki.control.pool.workers.CHECK_ROUTERS_EVERY_S", 0.01)
+    others = set(multiprocessing.active_children())
+    with contextlib.closing(Workers(detours(30)[0].fabric, preload=[], splitters=2, routers=1)) as workers:
+        workers.start_routers()
+        await until(lambda: workers.idle_routers)
+        slow = SimpleNamespace(deployment="a", run=partial(compute_for, 0.1))
+        assert await workers.route(RouteBatch({}, (slow,))) == {"a": "routes"}
+        stopping = SimpleNamespace(deployment="b", run=stop_this_process)
+        try:
+            with capture_logs() as logged:
+                assert await workers.route(RouteBatch({}, (stopping,))) == {}
+        finally:
+            for worker in set(multiprocessing.active_children()) - others:
+                worker.kill()
+        assert [type(each["exc_info"]) for each in logged if each["event"] == "routers failed"] == [
+            TimeoutError
+        ]
 
 
 async def test_jobs_that_are_running_or_waiting_when_the_workers_are_replaced_end_with_an_answer():

@@ -31,6 +31,7 @@ MOST_MEMORY_BYTES = 8 << 30
 HUNG_AFTER_LOOKS = 10
 """A worker is checked every second. Jobs never block, so a job that is idle for this long is hung."""
 
+_STALLED_AFTER_LOOKS = 2
 _LOOK_EVERY_S = 1.0
 _LENGTH_BYTES = 8
 _WORTH_A_THREAD_BYTES = 8 << 20
@@ -67,6 +68,7 @@ class Worker:
         self._set_up = set_up
         self._streams: _Streams | None = None
         self._process: BaseProcess | None = None
+        self._idle_looks = 0
 
     async def run(self, job: Callable[[], Result], on_interim: OnInterim | None = None) -> Result:
         """Return or raise what a picklable job does. A worker whose caller is cancelled must be closed.
@@ -81,6 +83,7 @@ class Worker:
                 outcome = await _exchange(request, *streams, on_interim)
             finally:
                 watchdog.cancel()
+                self._idle_looks = 0
         except (EOFError, OSError) as error:
             self.close()
             raise WorkerLostError("A solver process died. Nothing has changed.") from error
@@ -92,6 +95,11 @@ class Worker:
     def has_died(self) -> bool:
         return self._streams is not None and self._streams[0].at_eof()
 
+    @property
+    def is_stalled(self) -> bool:
+        """Whether it has yet to start, or stands still in a job. Waiting for a core does not count."""
+        return self._streams is None or self._idle_looks >= _STALLED_AFTER_LOOKS
+
     def close(self) -> None:
         """The process ends once it has finished its job."""
         if self._streams:
@@ -102,14 +110,14 @@ class Worker:
 
         A process that only waits for a core is not hung, however long it takes.
         """
-        first_s, last_s, idle_looks = None, None, 0
+        first_s, last_s = None, None
         while self._process:
             await asyncio.sleep(_LOOK_EVERY_S)
             is_runnable, used_s = progress_of(self._process.pid)
             first_s = used_s if first_s is None else first_s
-            idle_looks = 0 if is_runnable or used_s != last_s else idle_looks + 1
+            self._idle_looks = 0 if is_runnable or used_s != last_s else self._idle_looks + 1
             last_s = used_s
-            if idle_looks >= HUNG_AFTER_LOOKS or used_s - first_s > 2 * LONGEST_JOB_S:
+            if self._idle_looks >= HUNG_AFTER_LOOKS or used_s - first_s > 2 * LONGEST_JOB_S:
                 self._process.kill()
                 self.close()  # A process that is stuck in the kernel survives the kill.
                 return

@@ -16,7 +16,7 @@ import os
 import pickle
 import time
 import traceback
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field, replace
 from functools import cache, partial
@@ -35,9 +35,8 @@ from tasuki.rollout.view.route_jobs import Routings
 from tasuki.system import priorities
 from tasuki.values.memo import Memos
 
-LONGEST_ROUTING_S = 5.0
-"""For one portion of jobs. A router that keeps finishing portions is waited for, however many there are."""
-_ROUTE_JOBS_IN_A_PORTION = 8
+CHECK_ROUTERS_EVERY_S = 5.0
+"""A router that is only slow is waited for. The leader's own thread would be no quicker."""
 MOST_ROUTERS = 8
 SWITCHES_FOR_A_ROUTER = 20
 """On a very small fabric routes are found sooner than they could be sent."""
@@ -236,8 +235,8 @@ class Workers:
     async def route(self, batch: RouteBatch) -> Routings | None:
         """Divide a batch among the routers. Return None if no router is idle or soon will be.
 
-        The jobs of a router that dies or stalls are left out of the result. Ordered batches queue apart, with
-        no time limit, so that a repair waits behind one of them at most.
+        Each router takes the next portion when it has finished one. If it dies or stalls, its portion is left
+        out of the result. Ordered batches queue apart, so that a repair waits behind one of them at most.
         """
         async with self._ordering if batch.is_ordered else contextlib.nullcontext():
             self.start_routers()
@@ -245,21 +244,28 @@ class Workers:
             count = min(self.idle_routers + worth_awaiting, self._routers, len(batch.jobs))
             if not count:
                 return None
-            shares = [replace(batch, jobs=batch.jobs[index::count]) for index in range(count)]
-            answers = await asyncio.gather(*map(self._route_share, shares))
+            portions = deque(batch.portions_for(count))
+            answers = await asyncio.gather(*(self._route_portions(portions) for _ in range(count)))
         return {name: routing for answer in answers for name, routing in answer.items()}
 
-    async def _route_share(self, share: RouteBatch) -> Routings:
+    async def _route_portions(self, portions: deque[RouteBatch]) -> Routings:
         routings: Routings = {}
-        for first in range(0, len(share.jobs), _ROUTE_JOBS_IN_A_PORTION):
-            portion = replace(share, jobs=share.jobs[first : first + _ROUTE_JOBS_IN_A_PORTION])
+        while portions:
+            portion = portions.popleft()
             try:
-                async with asyncio.timeout(LONGEST_ROUTING_S):
-                    routings |= await asyncio.shield(self._background(self._route_in_turn(portion)))
+                routings |= await self._unless_stalled(self._background(self._route_in_turn(portion)))
             except Exception as error:
-                log.warning("routers failed", jobs_left=len(share.jobs) - first, exc_info=error)
+                log.warning("routers failed", jobs_left=len(portion.jobs), exc_info=error)
                 break
         return routings
+
+    async def _unless_stalled(self, routing: asyncio.Task[Routings]) -> Routings:
+        while not routing.done():
+            await asyncio.wait([routing], timeout=CHECK_ROUTERS_EVERY_S)
+            routers = (member.worker for member in self._members if member.kind == "route")
+            if not routing.done() and any(router.is_stalled for router in routers):
+                raise TimeoutError("A router has stalled.")
+        return routing.result()
 
     async def _route_in_turn(self, batch: RouteBatch) -> Routings:
         async with self._routing:

@@ -2,7 +2,7 @@
 
 import traceback
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tasuki.place import (
     Chain,
@@ -22,6 +22,9 @@ from tasuki.rollout.model.sums import Charges, others_of
 
 Routings = dict[str, Routing | Exception]
 """By deployment, its routes or the bug that their search ran into."""
+
+_MOST_JOBS_IN_A_PORTION = 8
+_PORTIONS_FOR_A_ROUTER = 2
 
 
 @dataclass(frozen=True, slots=True, weakref_slot=True)
@@ -87,6 +90,21 @@ class RouteBatch:
     jobs: tuple[RouteJob, ...]
     is_ordered: bool = False
 
+    def portions_for(self, routers: int) -> list["RouteBatch"]:
+        """Divide the jobs so that routers which take the portions in order finish at about the same time.
+
+        One deployment can take fifty times as long as another, so the longest go first, and alone.
+        """
+        if len(self.jobs) <= 1:
+            return [self]
+        most_work = sum(map(_work_of, self.jobs)) / (_PORTIONS_FOR_A_ROUTER * routers)
+        portions: list[list[RouteJob]] = [[]]
+        for job in sorted(self.jobs, key=_work_of, reverse=True):
+            if len(portions[-1]) == _MOST_JOBS_IN_A_PORTION or sum(map(_work_of, portions[-1])) >= most_work:
+                portions.append([])
+            portions[-1].append(job)
+        return [replace(self, jobs=tuple(jobs)) for jobs in portions]
+
     def run(self, network: Network) -> Routings:
         routings: Routings = {}
         for job in self.jobs:
@@ -96,3 +114,8 @@ class RouteBatch:
                 error.add_note(f"While routing:\n{traceback.format_exc()}")  # Pickling drops tracebacks.
                 routings[job.deployment] = error
         return routings
+
+
+def _work_of(job: RouteJob) -> int:
+    """Routing takes about as long for each port as for each segment."""
+    return len(job.chain.service.ports) + len(job.chain.segments)
