@@ -99,17 +99,21 @@ class Machines(Processes):
         for machine in self.addresses:
             self._nft(machine, "flush chain ip cuts arriving")
 
-    def destroy(self, machine: str) -> None:
-        """Kill all that a machine runs, and empty its disk."""
+    def kill(self, machine: str) -> None:
+        """Kill all that a machine runs."""
         supervisor, names = self._supervisors[list(self.addresses).index(machine)], self.nodes_on(machine)
         supervisor.kill()
         self.signal(names, signal.SIGKILL)
         supervisor.wait()
+
+    def destroy(self, machine: str) -> None:
+        """Kill all that a machine runs, and empty its disk."""
+        self.kill(machine)
         folder = self.state.with_name(machine)
         folder.rename(folder.with_name(f"{machine}-until-{time.time():.0f}"))
 
     def replace(self, machine: str) -> None:
-        """Start an empty machine at the address of one that was destroyed."""
+        """Start a machine again that was killed, or an empty one in the place of one that was destroyed."""
         index, deadline = list(self.addresses).index(machine), time.time() + PATIENCE_S
         with (self.state.parent / "up.log").open("a") as log:
             self._supervisors[index] = subprocess.Popen(self._up_commands()[index], stdout=log, stderr=log)

@@ -11,7 +11,10 @@ from multiprocessing.connection import Connection
 from operator import methodcaller
 from typing import Any, Self
 
+import numpy as np
+
 from tasuki.emulator.traffic.flows import make_flows
+from tasuki.emulator.traffic.packets import Rows
 from tasuki.emulator.traffic.tally import TrafficReport
 from tasuki.emulator.traffic.tenants import TrafficTenant, TrafficVersion, Vectors
 from tasuki.emulator.traffic.worker import TrafficWorker, WorkerShare, work
@@ -45,6 +48,7 @@ class Traffic:
     ) -> None:
         driven = {name: at for name, at in vxlan.items() if hosts is None or host_and_port(at)[0] in hosts}
         flows = make_flows(tenants)
+        self._flow_count = max(1, len(flows))
         self._shares = []
         for load in _divide(tenants, processes):
             checked = {tenant.name for tenant in load.checked}
@@ -113,6 +117,13 @@ class Traffic:
     def report(self) -> TrafficReport:
         """Totals so far. Packets on their way count as sent, and not yet as anything else."""
         return sum(self._ask(TrafficWorker.report), TrafficReport())
+
+    def right_by_flow(self) -> Rows:
+        """Returns how many packets have come back right, by the numbers that `make_flows` gives."""
+        totals = np.zeros(self._flow_count, np.int64)
+        for right in self._ask(TrafficWorker.right_by_flow):
+            totals[: len(right)] += right
+        return totals
 
     def finish(self) -> TrafficReport:
         """Stops sending, and waits until nothing more comes back."""

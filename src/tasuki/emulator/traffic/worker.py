@@ -11,6 +11,7 @@ from multiprocessing.connection import Connection
 from tasuki.emulator.engine import listening_socket, overflow_count, receive_datagrams
 from tasuki.emulator.traffic.checker import Checker
 from tasuki.emulator.traffic.flows import Flow
+from tasuki.emulator.traffic.packets import Rows
 from tasuki.emulator.traffic.sender import Sender
 from tasuki.emulator.traffic.tally import TrafficReport, TrafficTally
 from tasuki.emulator.traffic.tenants import TrafficTenant, Vectors
@@ -68,6 +69,9 @@ class TrafficWorker:
 
     def read_stopwatch(self) -> int:
         return int(self._checker.stopwatch[0]["longest_delay_us"])
+
+    def right_by_flow(self) -> Rows:
+        return self._checker.sinks["right"].astype("int64")
 
     def serve(self, parent: Connection) -> None:
         """Sends once a tick, and checks in between. A command is a function of this worker."""
