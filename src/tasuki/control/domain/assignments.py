@@ -8,12 +8,16 @@ earlier, which keeps a node's reports in order across takeovers.
 A node that one controller cannot reach may still be reachable from another. So the node is *offered* to each
 controller in turn, and goes to the first that reaches it. It is then offered to its home controller until the
 home controller reaches it again.
+
+An offer costs the node a handshake, and a second one if it changes hands. A machine that returns must spend
+its cores on its own controllers. So a *silent machine*, of which no node is in reach, has one node offered at
+a time. Its other nodes are offered only once they have stopped returning by themselves.
 """
 
 import itertools
 import math
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from operator import attrgetter
@@ -41,6 +45,15 @@ class _Offers:
     every_s: float
     is_silent: bool
     made: int = 0
+    last_s: float = -math.inf
+
+
+@dataclass(slots=True)
+class _SilentMachine:
+    """The fewest of its nodes that have been silent since all were, and when one was last offered or back."""
+
+    fewest_silent: int
+    turn: int = 0
     last_s: float = -math.inf
 
 
@@ -82,6 +95,9 @@ class Assignments:
         self._to_remind: dict[str, None] = {}
         self._assigned: dict[str, _Assignment] = {}
         self._offers: dict[str, _Offers] = {}
+        self._machines = fabric.machines
+        self._machine_sizes = Counter(fabric.machines.values())
+        self._silent_machines: dict[str, _SilentMachine] = {}
         self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
 
     # Controllers
@@ -165,7 +181,10 @@ class Assignments:
 
     def make_offers(self, now_s: float) -> None:
         """Offer nodes to other controllers, where an offer is due. Call this a few times a second."""
+        put_off = self._put_off_by_their_machines(now_s)
         for node, offers in self._offers.items():
+            if node in put_off:
+                continue
             assignment = self._assigned[node]
             wanted = self._heard_s.keys() if offers.is_silent else self._heard_s.keys() & {self._homes[node]}
             others = sorted(wanted - {assignment.controller})
@@ -173,6 +192,28 @@ class Assignments:
                 turn = zlib.crc32(node.encode()) + offers.made
                 self._send(others[turn % len(others)], messages.OfferNode(node, assignment.number))
                 offers.made, offers.last_s = offers.made + 1, now_s
+
+    def _put_off_by_their_machines(self, now_s: float) -> set[str]:
+        """Return the nodes of silent machines that have no turn now."""
+        silent, put_off = defaultdict[str, list[str]](list), set[str]()
+        for node, offers in self._offers.items():
+            if offers.is_silent and node in self._machines:
+                silent[self._machines[node]].append(node)
+        earlier, self._silent_machines = self._silent_machines, {}
+        for name, nodes in silent.items():
+            is_silent = len(nodes) == self._machine_sizes[name]
+            machine = earlier.get(name) or _SilentMachine(len(nodes))
+            is_due = now_s >= machine.last_s + _OFFER_EVERY_S
+            if is_silent and is_due:
+                machine = _SilentMachine(len(nodes), machine.turn + 1, now_s)
+                del nodes[machine.turn % len(nodes)]
+            elif len(nodes) < machine.fewest_silent:
+                machine.fewest_silent, machine.last_s = len(nodes), now_s
+            elif is_due:
+                continue
+            self._silent_machines[name] = machine
+            put_off.update(nodes)
+        return put_off
 
     def hand_over(self, node: str, assignment: int, controller: str) -> None:
         """Give a node to a controller that has reached it, unless the offer no longer stands."""
