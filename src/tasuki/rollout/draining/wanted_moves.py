@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.place import lacks_a_spare
+from tasuki.place.redundancy import copies_to_spare
 from tasuki.rollout import intent
 from tasuki.rollout.admitting.place_jobs import ReleaseMove
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -118,6 +119,8 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
             afresh = _holds_up_a_drain(situation, deployment, old)
         if unusable <= state.requested() and flips_before_it_moves(state, deployment, old):
             unusable = frozenset()
+        if unusable <= situation.observed.down.keys() and _flips_before_a_rebuild(situation, deployment, old):
+            unusable = frozenset()
         if in_the_way.of(old):
             unusable |= in_the_way.full_switches
         if (
@@ -137,6 +140,18 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
         yield ahead
 
 
+def _flips_before_a_rebuild(situation: Situation, deployment: Deployment, release: Release) -> bool:
+    """Say whether a release is of an edit that is on its way, and can go live without its lost copies.
+
+    A rebuild would cost the edit another outage. It follows the flip, or begins once the edit is late.
+    """
+    state, down = situation.state, situation.observed.down.keys()
+    if release is not state.next_release(deployment) or not state.awaits_flip(deployment):
+        return False
+    is_in_time = situation.now_s < release.created_s + situation.policy.right_of_way_s
+    return is_in_time and all(copies_to_spare(release.chain.service, row, down) >= 0 for row in release.hosts)
+
+
 def _may_get_spares(situation: Situation, deployment: Deployment, release: Release) -> bool:
     """A cornered release that has yet to take over gets its spares now, while its old copies still serve."""
     if release.serial == deployment.serving:
@@ -152,11 +167,17 @@ def is_called_off(situation: Situation, move: ReleaseMove) -> bool:
 
 
 def is_overtaken(situation: Situation, name: str, move: ReleaseMove) -> bool:
-    """Say whether an edit has come since a drain's move was begun. The move would only hold the edit back."""
+    """Say whether an edit has come since a move was begun. The move would only hold the edit back.
+
+    A rebuild goes on if the edit cannot do without it.
+    """
     deployment = situation.state.deployments.get(name)
     if deployment is None or move.successor or deployment.paused or deployment.target == move.old.serial:
         return False
-    return move.old.switches.isdisjoint(situation.observed.down)
+    if move.old.switches.isdisjoint(situation.observed.down):
+        return True
+    target = situation.state.release(deployment.target)
+    return target is not None and _flips_before_a_rebuild(situation, deployment, target)
 
 
 def down_switches(situation: Situation) -> set[str]:
