@@ -305,10 +305,12 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
     No status shows packets in flight. These are in flight only for the tick in which they change buffers.
     """
     cluster, were_in_flight = with_a_pod_given_up(), False
+    port = cluster.build("a", "x", racks=(2, 0)).chain.service.ports[0]
+    datagrams = cluster.wiring.processes[port.endpoint].datagrams
     for segment in "yzvwqr":
         assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None
         for _ in range(30):
-            cluster.tick(lambda: [cluster.send_packets() for _ in range(4)])
+            cluster.tick(lambda: datagrams.append(cluster.promises.datagram("a", port, 2)))
             counts, packets = packet_counts(cluster.leader.state)["a"], cluster.promises.packets
             pathless = [each for each in packets if (each.endpoint, each.to_port) == ("pod2-rack0", 2)]
             ages_s = [cluster.now_s - each.sent_s for each in pathless]
@@ -323,7 +325,7 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
 def test_packets_with_no_path_are_shown_even_while_they_change_buffers(monkeypatch):
     """It shows if the edits reprogram the switches that the packets wait on, as they do on a full fabric."""
     monkeypatch.setattr(backups, "last_backups", lambda _: (frozenset(), frozenset()))
-    cluster = with_a_pod_given_up()
+    cluster, shown = with_a_pod_given_up(), 0
     for segment in "yzvwqr":
         assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None
         for _ in range(30):
@@ -331,7 +333,8 @@ def test_packets_with_no_path_are_shown_even_while_they_change_buffers(monkeypat
             counts, packets = packet_counts(cluster.leader.state)["a"], cluster.promises.packets
             pathless = [each for each in packets if (each.endpoint, each.to_port) == ("pod2-rack0", 2)]
             due = sum(cluster.now_s - each.sent_s > 4 for each in pathless)
-            expect_once_mended(counts["no_path"] + counts["waiting"] >= due)
+            before, shown = shown, counts["no_path"] + counts["waiting"]
+            expect_once_mended(shown >= max(due, before))
 
 
 def test_a_machine_that_was_wrongly_given_up_serves_an_old_version_only_between_its_own_ports():

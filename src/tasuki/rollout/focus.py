@@ -1,17 +1,18 @@
 """Which deployments a step of the planner looks at.
 
 An edit takes a dozen steps, and on a large fabric nearly all deployments have nothing to do with it. So most
-steps look only at the deployments that are `changing`, and have been *woken*: their own records, their
-generations' progress or their switches have changed since the last step. Once a tick, a step looks at all
-that are changing or on detours, and at the next few of all others in turn. After any mishap it looks at all.
-A reason to act that this file does not know of therefore costs only time.
+steps look only at the deployments that are `changing` or troubled, and have been *woken*: their own records,
+their generations' progress or their switches have changed since the last step. Once a tick, a step looks at
+all that are changing or on detours, and at the next few of all others in turn. After any mishap it looks at
+all. A reason to act that this file does not know of therefore costs only time.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import ReleasePlan, plans_of, unsettled
+from tasuki.rollout.model.policy import Policy
 from tasuki.rollout.model.room import wanting
 from tasuki.rollout.view.situation import Situation
 
@@ -37,6 +38,11 @@ def nodes_at_rest(situation: Situation) -> set[str]:
         return set()
     nodes = {name for name, each in observed.reports.items() if each.revision and state.node(name).is_usual}
     return nodes.difference(*(each.routing.entries for plan in unsettled(state) for each in plan.generations))
+
+
+def _troubled(situation: Situation) -> Iterator[str]:
+    generations = map(situation.state.generations.get, situation.observed.troubled)
+    return (each.deployment for each in generations if each)
 
 
 def _woken(before: Situation, plans_before: Mapping[str, ReleasePlan], now: Situation) -> set[str]:
@@ -70,7 +76,8 @@ class Focus:
     """One leader's record of which deployments its next step must look at."""
 
     def __init__(self) -> None:
-        self.ticked_s = self._mishap_s = -math.inf
+        self._ticked_s = self._mishap_s = -math.inf
+        self._tick_took_s = 0.0
         self._seen_mishaps: int | None = None
         self._waiting: list[str] = []
         self._last: tuple[Situation, Mapping[str, ReleasePlan]] | None = None
@@ -79,20 +86,31 @@ class Focus:
         """Have the next step look at all."""
         self._seen_mishaps = None
 
+    def next_tick_s(self, policy: Policy) -> float:
+        """Return when a step is due that looks beyond the woken deployments.
+
+        If such steps take longer than a tick, every step would be one, and an edit would wait for each.
+        """
+        rest_s = min(policy.steps_between_retries * self._tick_took_s, policy.slow_step_s)
+        return self._ticked_s + max(policy.tick_s, rest_s)
+
+    def note_finished_step(self, began_s: float, took_s: float) -> None:
+        if began_s == self._ticked_s:
+            self._tick_took_s = took_s
+
     def of_step(self, situation: Situation) -> frozenset[str] | None:
         """Return the deployments for a step that begins now, or None for all."""
         policy, now_s = situation.policy, situation.now_s
         last, self._last = self._last, (situation, plans_of(situation.state))
         if last is None or situation.observed.mishaps != self._seen_mishaps:
             self._seen_mishaps, self._mishap_s = situation.observed.mishaps, now_s
-        elif self.ticked_s <= now_s < self.ticked_s + policy.tick_s:
+        elif self._ticked_s <= now_s < self.next_tick_s(policy):
             await_each_other = (
                 situation.memory.awaiting_rest or situation.memory.routes or situation.state.resting
             )
-            if await_each_other or situation.observed.troubled or situation.state.stop:
-                return changing(situation)
-            return changing(situation) & _woken(*last, situation)
-        self.ticked_s = now_s
+            watched = changing(situation).union(_troubled(situation))
+            return watched if await_each_other or situation.state.stop else watched & _woken(*last, situation)
+        self._ticked_s = now_s
         deployments = situation.state.deployments
         count = (
             policy.settled_while_hindered if _may_await_the_settled(situation) else policy.settled_in_a_tick

@@ -21,6 +21,7 @@ from tasuki.rollout.rehearsing.at_rest import unfinished
 from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, pace, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.needs import Need
+from tasuki.rollout.routing.returning_machines import awaiting_a_machine
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.schedule import Schedule
 from tasuki.rollout.routing.sweeps import sweep
@@ -201,6 +202,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Procedure[dic
     """
     state = situation.state
     waiting = arrivals.awaiting_routes(situation) | restarts.awaiting_a_rack(situation)
+    waiting |= awaiting_a_machine(situation)
     needs = {}
     for deployment in sorted(
         situation.in_focus(), key=lambda each: getattr(state.newest(each.id), "number", 0)

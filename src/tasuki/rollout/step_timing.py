@@ -49,6 +49,7 @@ class StepTiming:
     def note_finished_step(self, situation: Situation, took_s: float) -> None:
         """Shorten the allowance only after a step that put no slow work off, or that work would never end."""
         self._step_took_s = took_s
+        self._focus.note_finished_step(situation.now_s, took_s)
         if situation.memory.could_wait_s == situation.now_s and not situation.memory.are_claims_put_off:
             self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
 
@@ -69,4 +70,4 @@ class StepTiming:
             lull_s = max(situation.observed.down.values()) + policy.lull_s
             return min(lull_s, self._lull_awaited_since_s + policy.longest_wait_for_a_lull_s)
         has_news = situation.observed.pressing_news != self._seen_news
-        return max(self._not_before_s, now_s if has_news else self._focus.ticked_s + policy.tick_s)
+        return max(self._not_before_s, now_s if has_news else self._focus.next_tick_s(policy))

@@ -457,8 +457,13 @@ class Upkeep:
         yield from until(lambda: self._now().now_s > deadline_s or not self._must_stand_back())
 
     def _must_stand_back(self) -> bool:
-        """Say whether edits crowd, or packets are being shed. A flip would hold a backlog, and add to it."""
+        """Say whether edits crowd, a mass failure is being mended, or packets are being shed.
+
+        A flip would hold a backlog, and add to it.
+        """
         situation = self._now()
+        if situation.observed.is_after_a_burst(situation.now_s, situation.policy):
+            return True
         if 0 <= situation.now_s - situation.memory.traffic.shed_s < _CALM_AFTER_SHEDDING_S:
             return True
         acknowledged = len(awaiting_flips(situation.state))

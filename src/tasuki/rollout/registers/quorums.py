@@ -15,6 +15,8 @@ from tasuki.rollout.model.generation_records import Generation, as_stored
 from tasuki.rollout.view.giving_up import is_given_up
 from tasuki.rollout.view.situation import Situation
 
+_NO_HOLDING = Holding()
+
 
 def replica_sets(situation: Situation, generation: Generation | None, register: str) -> list[ReplicaSet]:
     """List a register's replica sets since it was last confirmed, the newest first, as they are now."""
@@ -68,7 +70,7 @@ def _vote_by_concession(situation: Situation, register: str, replicas: ReplicaSe
 
 def holding_of(situation: Situation, node: str, register: str) -> Holding:
     report = situation.observed.reports.get(node)
-    return report.registers.get(register, Holding()) if report else Holding()
+    return report.registers.get(register, _NO_HOLDING) if report else _NO_HOLDING
 
 
 def has_lost_its_copy(situation: Situation, node: str, register: str, generation: int) -> bool:

@@ -1,7 +1,7 @@
 """Which copies of a release new routes may use."""
 
 from tasuki.rollout.model.deployment_records import Release
-from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.generation_records import Generation, as_stored
 from tasuki.rollout.registers.handovers import Hosts
 from tasuki.rollout.registers.quorums import is_the_tenants, needed
 from tasuki.rollout.routing import early_routes
@@ -22,8 +22,15 @@ def usable_hosts(
         return hosts
     rows = []
     for segment, row in zip(release.chain.segments, hosts, strict=True):
-        registers = [register.id for register in segment.registers if is_the_tenants(register.id)]
+        registers = [
+            each.id for each in segment.registers if _may_be_out_of_reach(situation, current, each.id)
+        ]
         sets = (each for register in registers for each in needed(situation, current, register))
         is_in_reach = all(any(map(situation.up, each)) for each in sets)
         rows.append(row if is_in_reach else ())
     return tuple(rows)
+
+
+def _may_be_out_of_reach(situation: Situation, current: Generation | None, register: str) -> bool:
+    members = (member for replicas in as_stored(current, register) for member in replicas.members)
+    return is_the_tenants(register) and not all(map(situation.up, members))

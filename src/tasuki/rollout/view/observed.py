@@ -39,6 +39,8 @@ class Observed:
     """The `dead` nodes whose registers are on their disks. The others will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
+    returned_s: Mapping[str, float] = field(default_factory=dict)
+    """When each node in `back` was heard again."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
     """The last report of each node's previous boot, which the planner may not have seen."""
     booted_s: Mapping[str, float] = field(default_factory=dict)
@@ -81,7 +83,10 @@ class Observed:
     sram_blocks: IndexedTable[str, int] = field(default_factory=IndexedTable)
     """The SRAM blocks that each switch reports for its pipeline."""
     mishaps: int = 0
-    """Rises with all news that is not of a rollout going well."""
+    """Rises with the news of a failure or of its end, which may concern any deployment.
+
+    Buffered packets concern only their own, and may stay for as long as a machine is away.
+    """
     arrivals: int = 0
     """How many reports have come."""
     senders: tuple[int, Sequence[str]] = (0, ())
@@ -115,6 +120,14 @@ class Observed:
         ages_s = [now_s - since_s for since_s in self.down.values() if now_s - since_s < policy.burst_s]
         return len(ages_s) >= policy.fewest_in_a_burst and 0 <= min(ages_s) < policy.lull_s
 
+    def is_after_a_burst(self, now_s: float, policy: Policy) -> bool:
+        """Say whether many nodes have lately gone or returned, so that repairs and rebuilds are under way."""
+        returned_by_s = now_s - policy.calm_after_failure_s
+        gone = sum(since_s > returned_by_s - policy.rebuild_after_s for since_s in self.down.values())
+        return (
+            gone + sum(at_s > returned_by_s for at_s in self.returned_s.values()) >= policy.fewest_in_a_burst
+        )
+
 
 @lru_cache(_KEPT_OUTLINES)
 def _outline_of_report(pipeline: int) -> NodeReport:
@@ -137,6 +150,7 @@ class Observer:
         self._down: dict[str, float] = {}
         self._dead: dict[str, bool] = {}  # Whether each has cells on its disk.
         self._back: dict[str, float] = {}
+        self._returned_s = IndexedTable[str, float]()
         self._before_restart: dict[str, NodeReport] = {}
         self._booted_s = IndexedTable[str, float]()
         self._first_uptimes_s = IndexedTable[str, float]()
@@ -164,6 +178,7 @@ class Observer:
                 dead=frozenset(self._dead),
                 with_cells=frozenset(node for node, has_cells in self._dead.items() if has_cells),
                 back=dict(self._back),
+                returned_s=self._returned_s.snapshot,
                 before_restart=dict(self._before_restart),
                 booted_s=self._booted_s.snapshot,
                 first_uptimes_s=self._first_uptimes_s.snapshot,
@@ -201,7 +216,7 @@ class Observer:
         changed = patch_between(live_before, report.generations if report else {})
         if not (report and earlier and report.pipeline == earlier.pipeline and node not in self._down):
             self._pipelines = TableToken()
-        goes_well = node not in self._down and node not in self._ailing and _goes_well(earlier, report)
+        goes_well = node not in self._down and _goes_well(earlier, report)
         if report is None:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
@@ -221,17 +236,20 @@ class Observer:
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
             if node in self._down:
                 self._back[node] = now_s - self._down.pop(node)
+                self._returned_s[node] = now_s
         moved_on = [n for n, each in changed.items() if _has_moved_on(live_before.get(n), each)]
         if not (is_news or moved_on):
             return False
         self._news += 1
         self._index(node, report, changed)
-        self._mishaps += not goes_well or node in self._ailing
+        moves = [each for n in moved_on for each in (live_before.get(n), changed[n]) if each]
+        self._mishaps += not goes_well or any(map(_has_a_fault, moves))
         for number in changed:
             self._moved_on.put(number, self._news if number in self._faultless else None)
         if self._troubles or self._troubled_since_s:
             self._date_troubles(now_s)
-        elif state and goes_well and not is_news and self._can_wait(state, node, moved_on, live_before):
+        is_routine = goes_well and not is_news and not any(map(_is_ailing, moves))
+        if state and is_routine and self._can_wait(state, node, moved_on, live_before):
             self._minor_news += 1
             return False
         if is_news:
@@ -252,6 +270,8 @@ class Observer:
     def _can_wait(self, state: State, node: str, moved_on: list[int], before: Mapping[int, Progress]) -> bool:
         for number in moved_on:
             generation = state.generations.get(number)
+            if number in self._troubled_since_s:
+                return False
             if generation and not self._down.keys().isdisjoint(generation.routing.entries.keys()):
                 return False
             if not is_short_of_a_milestone(state, self._reports, node, number, before.get(number)):
@@ -267,9 +287,7 @@ class Observer:
     def _index(self, node: str, report: NodeReport | None, changed: Mapping[int, Progress | None]) -> None:
         """Bring the views by generation up to date. A node that is out of reach keeps its last troubles."""
         for number, each in changed.items():
-            is_faultless = each is not None and not (
-                each.cut or each.took_over - each.stands_in or each.lacking
-            )
+            is_faultless = each is not None and not _has_a_fault(each)
             if is_faultless != (node in self._faultless.get(number, _NOBODY)):
                 self._faultless.put(number, self._faultless.get(number, _NOBODY) ^ {node} or None)
             if number not in self._faultless:
@@ -314,10 +332,12 @@ def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
     return earlier.probed == report.probed
 
 
+def _has_a_fault(progress: Progress) -> bool:
+    return bool(progress.cut or progress.took_over - progress.stands_in or progress.lacking)
+
+
 def _is_ailing(progress: Progress) -> bool:
-    return bool(
-        progress.cut or progress.buffered or progress.took_over - progress.stands_in or progress.lacking
-    )
+    return bool(progress.buffered) or _has_a_fault(progress)
 
 
 def _has_moved_on(before: Progress | None, after: Progress | None) -> bool:

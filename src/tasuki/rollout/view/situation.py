@@ -190,8 +190,12 @@ class Situation:
 
     def silent_endpoints(self) -> frozenset[str]:
         """Return the endpoints that are out of reach, and may come back with what they held."""
-        down = (name for name in self.observed.down if name in self.fabric.endpoints)
-        return frozenset(name for name in down if self.state.node(name).boot)
+        known = self.known_of_switches()
+        if Situation.silent_endpoints not in known:
+            down = self.observed.down.keys() & self.fabric.endpoints.keys()
+            known[Situation.silent_endpoints] = frozenset(name for name in down if self.state.node(name).boot)
+        silent: frozenset[str] = known[Situation.silent_endpoints]
+        return silent
 
     # Generations and releases
 
