@@ -1,7 +1,7 @@
 """A deployment outlasts any one switch, domain or machine, or else a warning names the one that stops it."""
 
 from dataclasses import replace
-from itertools import product
+from itertools import permutations, product
 from random import Random
 
 import pytest
@@ -22,7 +22,6 @@ from tests.place.chains import (
     wan,
 )
 from tests.place.test_arbiters import THREE_MACHINES, by_domain, stopping
-from tests.support.known_issues import expect_once_mended, known_issue
 
 RACKS = ["pod0-rack0", "pod1-rack1", "pod2-rack0"]
 SIX_PODS = by_domain(clos(pods=6, planes=3), a="pod0 pod3 plane0", b="pod1 pod4 plane1", c="pod2 pod5 plane2")
@@ -45,18 +44,17 @@ def arrives(routing, chain, ingress, way, to_port, dead):
 
 
 def fatal_failures(fabric, chain, routing):
-    """Tries every failure on every register, and on every flow with demand whose racks outlast it."""
+    """Tries every failure on every register, and on every flow whose racks outlast it."""
     racks, fatal = {port.port: fabric.endpoints[port.endpoint] for port in chain.service.ports}, set()
     replicated = zip(routing.side_paths.writes, routing.side_paths.witnesses, strict=True)
     against_registers = set().union(*(stopping(fabric, *pair) for pair in replicated if pair[0]))
-    for group, demand in product(fabric.risk_groups_of(fabric.switches), chain.service.demand):
-        ends = racks[demand.from_port], racks[demand.to_port]
+    pairs = {*permutations(racks, 2), *((each.from_port, each.to_port) for each in chain.service.demand)}
+    for group, (from_port, to_port) in product(fabric.risk_groups_of(fabric.switches), pairs):
+        ends = racks[from_port], racks[to_port]
         if any(rack.name in group.nodes or group.nodes >= set(rack.switches) for rack in ends):
             continue
         [ingress] = [each for each in routing.entries[ends[0].name] if isinstance(each.action, Ingress)]
-        outcomes = [
-            arrives(routing, chain, ingress, way, demand.to_port, group.nodes) for way in ingress.groups
-        ]
+        outcomes = [arrives(routing, chain, ingress, way, to_port, group.nodes) for way in ingress.groups]
         if group.label in against_registers or not all(outcomes):
             fatal.add(group.label)
     for group, holders in product(fabric.risk_groups_of(fabric.switches), routing.holders.values()):
@@ -127,8 +125,9 @@ def test_the_gate_refuses_copies_that_share_a_machine_with_no_warning():
     assert single_failures(again.warnings) == {"machine c"}
 
 
+@pytest.mark.parametrize("has_idle_pairs", [False, True])
 @pytest.mark.parametrize("seed", range(60))
-def test_on_any_graph_the_warning_names_exactly_the_failures_that_stop_a_flow(seed):
+def test_on_any_graph_the_warning_names_exactly_the_failures_that_stop_a_flow(seed, has_idle_pairs):
     fabric, random = wan(seed), Random(seed)
     switches = {
         name: Switch(name, each.model, random.choice("uvwxyz")) for name, each in fabric.switches.items()
@@ -137,20 +136,14 @@ def test_on_any_graph_the_warning_names_exactly_the_failures_that_stop_a_flow(se
         {n: random.choice("abc") for n in fabric.neighbours}
     )
     segments = [segment(f"s{index}", 300, random.random() < 0.5) for index in range(random.randint(1, 3))]
-    chain = chain_of(segments, list(fabric.endpoints))
+    pairs = list(permutations(range(1, len(fabric.endpoints) + 1), 2))
+    some = {"pairs": random.sample(pairs, random.randrange(len(pairs)))} if has_idle_pairs else {}
+    chain = chain_of(segments, list(fabric.endpoints), **some)
     routing = routed(fabric, chain, placed(fabric, chain))
     assert single_failures(routing.warnings) == fatal_failures(fabric, chain, routing)
 
 
-@pytest.mark.parametrize(
-    "pairs",
-    [
-        pytest.param([(1, 2), (1, 3)], id="with-demand"),
-        pytest.param(
-            [(1, 2)], id="without", marks=known_issue("Failures are tried only on routes with demand.")
-        ),
-    ],
-)
+@pytest.mark.parametrize("pairs", [[(1, 2), (1, 3)], [(1, 2)], []], ids=["demand", "other demand", "none"])
 def test_the_warning_names_the_only_switch_between_two_ports(pairs):
     fabric = graph_fabric("a-b a-x b-x x-y x-z y-z", {"near": "a b", "far": "y z"})
     chain = chain_of([segment("s")], ["near", "near", "far"], pairs=pairs)
@@ -158,4 +151,4 @@ def test_the_warning_names_the_only_switch_between_two_ports(pairs):
     routing = routed(fabric, chain, placement)
     assert all(trip.arrived for trip in trips(routing, chain, 1, 3))
     assert not any(trip.arrived for trip in trips(routing, chain, 1, 3, dead=("x",)))
-    expect_once_mended("switch x" in single_failures(placement.warnings))
+    assert "switch x" in single_failures(placement.warnings)

@@ -104,6 +104,10 @@ class RiskGroup(NamedTuple):
     def label(self) -> str:
         return f"{self.kind} {self.name}"
 
+    def is_outlasted_by(self, rack: str, switches: Collection[str]) -> bool:
+        """Say whether this failure leaves a rack alive, and with one of its switches."""
+        return rack not in self.nodes and not self.nodes.issuperset(switches)
+
 
 @dataclass(frozen=True)
 class Fabric:

@@ -1,7 +1,7 @@
 """What becomes of the demand when one switch, domain or machine fails, by walking the finished graph."""
 
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 
@@ -10,6 +10,7 @@ from tasuki.forwarding import Deliver, Run
 from tasuki.place.model import TOLERANCE_MBPS, Outage, Route
 from tasuki.place.network import NetworkView
 from tasuki.place.routes.graph import NextHops, RouteGraph, RouteVertex
+from tasuki.place.routes.idle_pairs import fatal_to_idle_pairs
 from tasuki.place.routes.paths import Link, Loads, Path, add_load
 from tasuki.place.routes.registers import Replication
 from tasuki.place.routes.traffic import EcmpPath, TrafficMatrix
@@ -34,7 +35,7 @@ def try_failures(
     view: NetworkView,
     graph: RouteGraph,
     traffic: TrafficMatrix,
-    ecmp_paths: Iterable[tuple[EcmpPath, NextHops]],
+    ecmp_paths: Sequence[tuple[EcmpPath, NextHops]],
     stopping_registers: Collection[RiskGroup],
     writes: Iterable[tuple[Replication, float]],
 ) -> Failures:
@@ -43,7 +44,7 @@ def try_failures(
     Each ECMP path comes with the next hops that enter it. All its packets may take any one way. Each
     register's `writes` come with their rate.
     """
-    fatal: set[RiskGroup] = set()
+    fatal = fatal_to_idle_pairs(view, graph, traffic, ecmp_paths, stopping_registers)
     shifted: dict[tuple[str, int], Loads] = defaultdict(dict)
     on_all_routes: dict[tuple[int, int, int], set[str]] = {}
     backups = []
@@ -94,7 +95,7 @@ def _outlasted_by(
     """
     in_full_service = view.network.without(Outage())
     for group in groups:
-        if not any(rack in group.nodes or in_full_service.beside(rack) <= group.nodes for rack in racks):
+        if all(group.is_outlasted_by(rack, in_full_service.beside(rack)) for rack in racks):
             yield group
 
 
