@@ -39,6 +39,7 @@ class Host(Document):
     switch: str
     loaded: bool
     in_service: bool
+    """The switch is in service, and no drain of links has cut it off from the deployment's packets."""
 
 
 class Segment(Document):

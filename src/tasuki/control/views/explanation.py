@@ -1,10 +1,11 @@
 """Why a deployment adds the bytes that it does, and how it could add fewer."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 
 from tasuki import api
 from tasuki.fabric import TAG_BYTES
 from tasuki.rollout import Release, Situation
+from tasuki.rollout.view import backups
 from tasuki.split import Split, SplitSegment, ValueOnCut
 
 MOST_SAVINGS = 5
@@ -13,18 +14,24 @@ _MOST_NAMED_TABLES = 2
 
 def explanation(situation: Situation, release: Release, split: Split) -> api.Explanation:
     tag_bytes = release.chain.service.tag_bytes
+    in_reach = backups.copies_in_reach(situation.network, release, frozenset())
     return api.Explanation(
         name=release.chain.name,
         version=release.version,
         budget_bytes=release.chain.service.budget_bytes(situation.fabric.metadata_budget_bytes),
         tag_bytes=tag_bytes,
         metadata_bytes=release.chain.metadata_bytes,
-        segments=tuple(_segment(situation, release, i, each) for i, each in enumerate(split.segments)),
+        segments=tuple(
+            _segment(situation, release, i, each, in_reach[i]) for i, each in enumerate(split.segments)
+        ),
         savings=tuple(savings(split.segments, tag_bytes)),
     )
 
 
-def _segment(situation: Situation, release: Release, index: int, segment: SplitSegment) -> api.Segment:
+def _segment(
+    situation: Situation, release: Release, index: int, segment: SplitSegment, in_reach: Container[str]
+) -> api.Segment:
+    """The copies `in_reach` are those that no drain of links has cut off."""
     needs, name = segment.needs, release.chain.segments[index].id
     hosts = [copy.switch for copy in release.placement.copies[index]]
     return api.Segment(
@@ -34,7 +41,11 @@ def _segment(situation: Situation, release: Release, index: int, segment: SplitS
         sram_blocks=sum(t.sram_blocks for t in needs.tables) + sum(a.sram_blocks for a in needs.arrays),
         tcam_blocks=sum(table.tcam_blocks for table in needs.tables),
         hosts=tuple(
-            api.Host(switch=s, loaded=name in situation.loaded(s), in_service=situation.in_service(s))
+            api.Host(
+                switch=s,
+                loaded=name in situation.loaded(s),
+                in_service=s in in_reach and situation.in_service(s),
+            )
             for s in hosts
         ),
         carried=tuple(map(api.CarriedValue.model_validate, segment.carried)),

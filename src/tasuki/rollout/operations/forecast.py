@@ -170,16 +170,30 @@ def forecast_drain(
     for deployment in state.deployments.values():
         if (pending := state.pending(deployment.id)) and pending.routing.stranded:
             stranded[deployment.name] = pending.routing.stranded
+    rerouted = {name for name in moved if _keeps_its_copies(name, present.state, state)}
     return DrainForecast(
         drained=drained,
         blocked={switch: reasons for switch, reasons in blocked.items() if reasons},
-        moved=tuple(sorted(moved)),
-        detoured=tuple(sorted(deployment.name for deployment in _crossing(present, drained))),
+        moved=tuple(sorted(moved - rerouted)),
+        detoured=tuple(sorted(rerouted.union(each.name for each in _crossing(present, drained)))),
         stuck=stuck,
         stranded=stranded,
         degraded=tuple(sorted(_lacking_copies(claimed, frozenset(drained)))),
         fullest_links=(yield from in_worker(claimed, _fullest_links)),
     )
+
+
+def _keeps_its_copies(name: str, before: State, after: State) -> bool:
+    """Say whether a deployment that is placed again gets only other routes, as round a drained link."""
+    old, new = (
+        [
+            {(segment.id, copy.switch) for segment, copy in release.copies()}
+            for release in state.releases_of(deployment)
+        ]
+        for state in (before, after)
+        if (deployment := state.named(name))
+    )
+    return all(copies in old for copies in new)
 
 
 def _second_moves(claimed: Situation, stuck: Reasons) -> dict[str, ReleaseMove]:

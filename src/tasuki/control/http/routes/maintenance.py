@@ -43,15 +43,12 @@ async def plan_maintenance(
 ) -> api.MaintenancePlan:
     """Which of these switches could be drained, and which deployments would move. Nothing changes."""
     at_stake = _accepted_stakes(context.situation, wanted)
-    moved = (
-        await _try_links(context, _requesting(name, wanted, context), is_dry_run=True) if wanted.links else ()
-    )
+    if wanted.links:
+        await _try_links(context, _requesting(name, wanted, context), is_dry_run=True)
     links = tuple((link.a, link.b) for link in wanted.links)
     request = reconciler.DryRunDrain(name, tuple(dict.fromkeys(wanted.switches)), wanted.allow_drops, links)
     plan = views.maintenance_plan(await context.leader.ask(request))
-    return plan.model_copy(
-        update={"moved": tuple(sorted({*plan.moved, *moved})), "registers_at_stake": at_stake}
-    )
+    return plan.model_copy(update={"registers_at_stake": at_stake})
 
 
 def _requesting(name: str, wanted: api.MaintenanceRequest, context: Context) -> Callable[[Situation], State]:
@@ -81,14 +78,11 @@ def _accepted_stakes(now: Situation, wanted: api.MaintenanceRequest) -> tuple[ap
     return at_stake
 
 
-async def _try_links(
-    context: Context, decide: Callable[[Situation], State], *, is_dry_run: bool
-) -> tuple[str, ...]:
-    """Return the deployments that must move off the links. If any cannot, a refusal is raised."""
+async def _try_links(context: Context, decide: Callable[[Situation], State], *, is_dry_run: bool) -> None:
+    """Raise a refusal if a deployment cannot move off the links."""
     verdict: ChangeVerdict = await context.leader.ask(reconciler.Refit(decide, is_dry_run))
     if reasons := views.reasons(verdict.reasons):
         raise api.RefusedError(f"These links cannot be drained. {reasons[0].message}", reasons)
-    return verdict.moved
 
 
 @router.get("/{name}")
