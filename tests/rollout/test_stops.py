@@ -304,12 +304,9 @@ def send_one_packet_after(interruption: Callable[[Scenario], object], after_s: f
 @pytest.mark.parametrize("after_s", [0, 1])
 def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its_own(interruption, after_s):
     packet, counts = send_one_packet_after(interruption, after_s)
-    was_inside_at_a_restore = packet.trail and interruption is restore and not after_s
-    fate = "delivered" if packet.delivered else "switch_failure" if was_inside_at_a_restore else "no_path"
-    assert counts == {"entered": 1, fate: 1}
+    assert counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1}
 
 
-@known_issue("With no leader to stop it first, a restore removes the old routes without letting them close.")
 def test_a_packet_that_is_inside_at_a_restore_with_no_leader_is_not_blamed_on_a_switch():
     for timing in range(8):  # In some, the packet outruns the restore.
 
@@ -318,7 +315,15 @@ def test_a_packet_that_is_inside_at_a_restore_with_no_leader_is_not_blamed_on_a_
             restore(world)
 
         packet, counts = send_one_packet_after(restore_at_this_timing, 0)
-        expect_once_mended(counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1})
+        assert counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1}
+
+
+def test_what_a_switch_loses_just_before_a_restore_is_blamed_on_it():
+    world = Scenario()
+    world.deploy("a", "x")
+    lost, _ = lost_in_a_restore(world, lambda: restore(world))
+    counts = packet_counts(world.leader.state)["a"]
+    assert counts["switch_failure"] == lost - counts["no_path"] > 0
 
 
 def test_a_packet_that_is_inside_at_a_restore_is_not_blamed_on_a_switch():
@@ -478,7 +483,7 @@ def test_earlier_drops_outside_the_routes_hide_no_packet_that_a_restore_loses():
     world.change(lambda _: latest)
     restore(world)
     world.settle()
-    assert packet_counts(world.leader.state)["a"]["switch_failure"] == 7
+    assert packet_counts(world.leader.state)["a"]["no_path"] == 7
 
 
 def count_gaps(world: Scenario) -> int:

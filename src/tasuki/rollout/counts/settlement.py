@@ -107,16 +107,21 @@ def await_dead_racks(state: State, deployment: str, racks: Set[str], *, generati
     state.totals[deployment] = replace(totals, unsettled=unsettled)
 
 
-def fear_losses(state: State, deployment: str, packets: int, *, crashed: Set[str]) -> None:
+def fear_losses(
+    state: State, deployment: str, packets: int, *, crashed: Set[str], has_a_failure: bool = True
+) -> None:
     """Count packets that a restore may have lost, until its generations' last counts settle the matter.
 
-    The `crashed` sources have lost their counts, so nothing will be taken back.
+    The `crashed` sources have lost their counts, so nothing will be taken back. Unless the restore
+    `has_a_failure` beside it, the packets that prove lost had no path.
     """
     add_unknown_fates(state, deployment, packets)
     totals = state.totals.get(deployment, Totals())
     earlier = totals.unsettled or Unsettled()
     feared = earlier.feared_lost + packets
     unsettled = replace(earlier, crashed=earlier.crashed | crashed, feared_lost=feared, is_due=True)
+    if not has_a_failure:
+        unsettled = replace(unsettled, left_without_routes=earlier.left_without_routes + packets)
     state.totals[deployment] = replace(totals, unsettled=unsettled)
 
 
@@ -242,13 +247,18 @@ def _settle(situation: Situation, deployment: str, unsettled: Unsettled) -> None
     surplus = max(0, -unexplained - booked) if crashed else 0
     feared = unsettled.feared_lost + lost
     is_waiting = unsettled.awaited and not crashed
-    remaining = Unsettled(unsettled.awaited, feared_lost=feared, is_due=False) if is_waiting else None
-    state.totals[deployment] = replace(totals, unsettled=remaining, overestimate=lost - surplus - unexplained)
+    no_path = max(0, min(unsettled.left_without_routes, feared))
+    remaining = Unsettled(unsettled.awaited, feared_lost=feared, is_due=False, left_without_routes=no_path)
+    state.totals[deployment] = replace(
+        totals, unsettled=remaining if is_waiting else None, overestimate=lost - surplus - unexplained
+    )
     add_unknown_fates(state, deployment, lost)
     if crashed:
         add_to_totals(state, deployment, counts={_origin(situation, crashed): surplus})
     elif not is_waiting:
-        add_to_totals(state, deployment, counts={UNKNOWN_FATE: -feared})
+        add_to_totals(
+            state, deployment, counts={UNKNOWN_FATE: -feared, "switch_failure": -no_path, "no_path": no_path}
+        )
     if lost > 0:
         message = f"Up to {lost} packets were lost while nodes were out of reach."
         situation.record("packets_lost", message, deployment=deployment)

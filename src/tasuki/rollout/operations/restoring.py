@@ -189,6 +189,10 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
     for ended in situation.state.generations_of(deployment.id):
         if not ended.stands_for_ended_routes:
             continue
+        if failed := {
+            each for each in ended.ended_on - ended.restarted if _has_failed(situation, each, before)
+        }:
+            ended = situation.update_generation(ended, restarted=ended.restarted | failed)
         gone = {rack for rack in ended.unheard if _has_lost_its_counts(situation, rack, before)}
         final = {rack for rack in ended.unheard if _has_dropped_routes_before(situation, rack, ended)}
         if not (gone or final):
@@ -208,7 +212,16 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
             accounts.report_count_gap(situation, deployment.id, why)
         lost = 0 if any(map(situation.up, ended.unheard)) else _unexplained_packets(situation, deployment.id)
         settlement.await_dead_racks(situation.state, deployment.id, dead, generation=ended.number)
-        settlement.fear_losses(situation.state, deployment.id, lost, crashed=gone - dead)
+        has_a_failure = bool(gone or ended.unheard or ended.restarted)
+        settlement.fear_losses(
+            situation.state, deployment.id, lost, crashed=gone - dead, has_a_failure=has_a_failure
+        )
+
+
+def _has_failed(situation: Situation, switch: str, before: State) -> bool:
+    """Say whether a switch is out of reach, or has just been found to have restarted."""
+    boots = {each.tallies[switch].boot for each in (before, situation.state) if switch in each.tallies}
+    return switch in situation.observed.down or len(boots - {""}) > 1
 
 
 def _may_bring_its_counts(situation: Situation, rack: str, before: State) -> bool:
