@@ -178,6 +178,28 @@ def test_packets_for_a_quiet_neighbour_wait_for_the_answer_to_a_probe(new_bench)
     assert bench.upcalls() == [(Upcall.HEARD, OUT, b"")]
 
 
+def test_a_quiet_link_to_another_machine_is_not_trusted_for_what_comes_the_other_way(new_bench):
+    """It may be cut in one direction only."""
+    bench = new_bench(fence_s=2)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        far = bench.sockets.enter_context(socket.create_connection(server.getsockname(), PATIENCE_S))
+        near = bench.sockets.enter_context(server.accept()[0])
+    near.setblocking(False)
+    bench.datapath.poll()
+    bench.datapath.set_session(OUT, near.fileno())
+    time.sleep(0.4)
+    bench.feed(packets(b"held"))
+
+    def is_held_after(kind):
+        far.sendall(frame(kind))
+        select.select([near], [], [], PATIENCE_S)
+        bench.datapath.poll()
+        return OUT in bench.outboxes.waiting
+
+    assert is_held_after(frames.PROBE)
+    assert not all(is_held_after(frames.ALIVE) for _ in range(3))  # A long stall makes one answer stale.
+
+
 @pytest.mark.parametrize(
     ("unread", "was_fenced"),
     [

@@ -168,7 +168,7 @@ class Unsettled:
     is_due: bool = True
     """Whether a generation has closed, or a node has answered, since the counts were last settled."""
     left_without_routes: int = 0
-    """The part of `feared_lost` that was inside routes which a restore has ended, while no node had failed."""
+    """The part of `feared_lost` that was in routes which a restore has ended, while no node had failed."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -59,14 +59,15 @@ class Link:
     def open_session(self, socket: int) -> None:
         self.close_session()
         self._socket = socket
-        self._heard_at = self._spoke_at = self._shared.now
+        self._heard_at = self._trusted_at = self._spoke_at = self._shared.now
+        self._is_local = _is_local(socket)
         self._shared.watch(socket, select.EPOLLIN | select.EPOLLRDHUP, self._serve)
 
     def close_session(self) -> None:
         if self._socket >= 0:
             self._shared.unwatch(self._socket)
         self._socket = -1
-        self._heard_at = self._spoke_at = -math.inf
+        self._heard_at = self._trusted_at = self._spoke_at = -math.inf
         self._probed_at = math.inf
         self._unread, self.unsent = bytearray(), bytearray()
         self.read_bytes = 0
@@ -153,6 +154,10 @@ class Link:
         """Returns how long ago the neighbour was heard, in fence times."""
         return (self._shared.now - self._heard_at) / self._shared.fence_s
 
+    def _unconfirmed(self) -> float:
+        """Returns how long ago the link was taken to carry packets to the neighbour, in fence times."""
+        return (self._shared.now - self._trusted_at) / self._shared.fence_s
+
     # Queues
 
     def queue_behind(self) -> OutputQueue:
@@ -191,9 +196,9 @@ class Link:
     def usable_credit(self) -> float:
         """Earns credit, and probes a link that will soon be too quiet. Returns what packets may take now."""
         self.credit.refill(self._shared.now, keep_all=self.waiting)
-        if self._quiet() > _PROBE or self.unsent:
+        if self._unconfirmed() > _PROBE or self.unsent:
             self.probe()
-        return self.credit.level if self._quiet() < _TRUST else 0
+        return self.credit.level if self._unconfirmed() < _TRUST else 0
 
     def spare_bytes(self) -> float:
         return min(self.credit.level, self.credit.depth) - self._reserve_bytes
@@ -304,6 +309,8 @@ class Link:
             self._tell(Upcall.HEARD)
         if self.read_bytes > self._stale_bytes:
             self._heard_at = self._shared.now
+        if self._is_local or self._unconfirmed() < _TRUST:
+            self._trusted_at = self._heard_at
         self._probed_at, self._silent = math.inf, False
         self._take_frames()
 
@@ -353,6 +360,13 @@ class Link:
             self._shared.leave_to_python(Upcall.STREAM, self._number, body)
         elif kind == frames.LEASE:
             self._shared.leave_to_python(Upcall.LEASE, self._number, body)
+        elif kind == frames.ALIVE:
+            self._trusted_at = self._heard_at
+
+
+def _is_local(descriptor: int) -> bool:
+    with socket.socket(fileno=os.dup(descriptor)) as copy:
+        return copy.family == socket.AF_UNIX
 
 
 def _since_last_data_s(descriptor: int) -> float:

@@ -63,6 +63,8 @@ typedef struct {
     u64 read_bytes, stale_bytes, sent_bytes;
     double heard_at, spoke_at, probed_at, behind_since; /* The last two are 0 for never. */
     double reserve_bytes;
+    double trusted_at; /* when it was last taken to carry packets to the neighbour */
+    bool is_local;     /* Its neighbour is on this machine, so it cannot fail in one direction only. */
     Bucket credit;
     Bucket inflow; /* The neighbour's credit, as far as what arrives shows it. */
     double sent_packet_bytes, received_packet_bytes, backlog_in_bytes;

@@ -1,7 +1,8 @@
 /* Sessions with neighbours: frames, liveness and capacity.
  *
  * Packets go only to a neighbour heard from lately. A busy link stays trusted by a few bytes from the receiver
- * now and then. An idle one costs nothing, and one round trip when it is next used.
+ * now and then. An idle one costs nothing, and one round trip when it is next used. A link between machines may be cut in
+ * one direction only. So once its trust has lapsed, only an answer restores it, and not whatever the neighbour sends.
  *
  * A link lets a burst through on credit, where a real one would have queued it. So its queue is the credit that
  * has been spent and not yet earned again, together with whatever really waits. The receiver can work out the
@@ -64,11 +65,12 @@ static void end_probe(Datapath *self, Link *link) {
 void open_session(Datapath *self, Link *link, int socket) {
     close_session(self, link);
     link->socket = socket;
-    link->heard_at = link->spoke_at = self->now;
+    link->heard_at = link->trusted_at = link->spoke_at = self->now;
     link->stale_bytes = 0;
     int family = 0;
     getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &(socklen_t){sizeof family});
-    link->offer_at = self->shares_rings && family == AF_UNIX ? 0 : INFINITY;
+    link->is_local = family == AF_UNIX;
+    link->offer_at = self->shares_rings && link->is_local ? 0 : INFINITY;
     set_interest(self, link);
 }
 
@@ -234,13 +236,13 @@ void probe(Datapath *self, Link *link) {
 }
 
 static bool is_trusted(Datapath *self, Link *link) {
-    return self->now - link->heard_at < TRUST * self->fence_s;
+    return self->now - link->trusted_at < TRUST * self->fence_s;
 }
 
 /* Earns credit, and probes a link that will soon be too quiet to use. Returns what packets may take now. */
 double usable_credit(Datapath *self, Link *link) {
     refill(&link->credit, self->now, link->waiting ? INFINITY : link->credit.depth);
-    if (self->now - link->heard_at > PROBE * self->fence_s || link->unsent.used)
+    if (self->now - link->trusted_at > PROBE * self->fence_s || link->unsent.used)
         probe(self, link);
     return is_trusted(self, link) ? link->credit.level : 0;
 }
@@ -283,6 +285,8 @@ static bool take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
         link->diverted = true;
     } else if (kind == LEASE_FRAME && !serve_lease(self, link, body)) {
         leave_to_python(self, link, LEASE, body);
+    } else if (kind == ALIVE_FRAME) {
+        link->trusted_at = link->heard_at;
     }
     return true;
 }
@@ -362,6 +366,8 @@ static size_t read_frames(Datapath *self, Link *link, size_t most_bytes) {
     link->read_bytes += size;
     if (link->read_bytes > link->stale_bytes)
         link->heard_at = self->now;
+    if (link->is_local || is_trusted(self, link))
+        link->trusted_at = link->heard_at;
     end_silence(self, link);
     take_frames(self, link);
     return size;
