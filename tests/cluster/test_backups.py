@@ -19,7 +19,7 @@ from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.layout.machines import with_new_secrets
 from tasuki.cluster.state import Role
-from tasuki.control import recovery
+from tasuki.control import given_versions, recovery
 from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.errors import TasukiError
 from tasuki.fabric import dump_fabric, load_fabric
@@ -520,3 +520,18 @@ def test_an_external_etcd_serves_one_cluster_until_it_is_restored_to_another(tmp
     assert tasuki("store", "restore", tmp_path / "file", "--yes", *second).returncode == 0
     with running_rig(second[1], url) as rig:
         assert mark_of(rig, "app", 100) == 7
+
+
+def test_a_restore_after_a_lost_store_gives_no_version_number_again(tmp_path):
+    with running_rig(tmp_path / "state") as rig:
+        rig.deploy("app", 100)
+        store(rig, "backup", tmp_path / "file").check_returncode()
+        rig.deploy("app", 100, mark=8)
+        eventually(lambda: 2 in given_versions.read(rig.cluster.state.versions_file).values())
+    for file in rig.cluster.state.path.glob("store.db*"):
+        file.unlink()
+    store(rig, "restore", tmp_path / "file", "--yes").check_returncode()
+    with running_rig(tmp_path / "state") as rig:
+        assert rig.client.deployment("app").version == 1
+        rig.deploy("app", 100, mark=9)
+        assert rig.client.deployment("app").version == 3

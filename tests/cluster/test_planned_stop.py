@@ -28,7 +28,6 @@ from tasuki.software import THIS_SOFTWARE
 from tests.cluster.test_old_state import FRAME, mark_of
 from tests.cluster.test_up import descendants
 from tests.support.cluster import FABRIC, RACKS, Rig, body, running_rig
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import eventually
 
 TASUKI = [sys.executable, "-m", "tasuki"]
@@ -81,7 +80,6 @@ def test_a_stop_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_pa
         assert cells == {3: 7}
 
 
-@known_issue("Only a leader closes routes, so the nodes are ended with their packets.")
 def test_a_stop_with_no_leader_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_path):
     def is_hit():
         rig.send(100, FRAME)
@@ -96,7 +94,7 @@ def test_a_stop_with_no_leader_delivers_the_packets_that_are_buffered_for_a_paus
         for name in rig.cluster.processes("orchestrator"):
             rig.cluster.stop(name)
     with running_rig(tmp_path) as rig:
-        expect_once_mended(held_by(rig, "app")[3] >= 200)
+        assert held_by(rig, "app")[3] >= 200
 
 
 def test_the_standby_has_the_saved_registers_too(tmp_path):
@@ -220,11 +218,11 @@ async def test_a_stop_goes_on_with_the_token_that_a_rotation_brings_meanwhile():
 
 
 @contextmanager
-def with_a_written_register(folder: Path) -> Iterator[tuple[subprocess.Popen, Rig]]:
+def with_a_written_register(folder: Path, *, restart: bool = True) -> Iterator[tuple[subprocess.Popen, Rig]]:
     """Run `tasuki up` with one orchestrator, and end it by a signal."""
     (fabric := folder / "fabric.json").write_bytes(dump_fabric(FABRIC))
-    state = folder / "state"
-    with subprocess.Popen([*TASUKI, "up", fabric, "--state", state]) as supervisor:
+    state, options = folder / "state", [] if restart else ["--no-restart"]
+    with subprocess.Popen([*TASUKI, "up", fabric, "--state", state, *options]) as supervisor:
         try:
             eventually((state / "cluster.json").exists)
             with Client.from_state(state) as client:
@@ -254,7 +252,7 @@ def test_a_signal_while_the_only_orchestrator_restarts_makes_a_planned_stop(tmp_
 
 
 def test_a_stop_with_every_orchestrator_kept_down_says_that_nothing_is_saved(tmp_path):
-    with with_a_written_register(tmp_path) as (supervisor, rig):
+    with with_a_written_register(tmp_path, restart=False) as (supervisor, rig):
         rig.cluster.stop("orchestrator-0")
     assert supervisor.returncode == 1
 

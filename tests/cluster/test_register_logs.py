@@ -28,14 +28,14 @@ def cells_and_losses(rig: Rig, name: str = "app") -> tuple[dict[int, int], int]:
 
 
 def stopped_with_no_leader(folder: Path) -> Path:
-    with with_a_written_register(folder) as (_, rig):
+    with with_a_written_register(folder, restart=False) as (_, rig):
         rig.cluster.stop("orchestrator-0")
     return folder / "state"
 
 
 @pytest.mark.parametrize("missing", ["orchestrator-0", "controller-0"])
 def test_a_stop_without_the_control_plane_keeps_every_register(tmp_path, missing):
-    with with_a_written_register(tmp_path) as (_, rig):
+    with with_a_written_register(tmp_path, restart=False) as (_, rig):
         rig.deploy("single", 200, mark=5, copies=1)
         rig.send(200, FRAME)
         eventually(lambda: rig.client.registers("single")[0].cells)
@@ -126,7 +126,7 @@ def test_the_disks_and_the_store_of_0_6_0_keep_their_registers(tmp_path):
 
 
 def test_one_damaged_disk_loses_no_write(tmp_path):
-    with with_a_written_register(tmp_path) as (_, rig):
+    with with_a_written_register(tmp_path, restart=False) as (_, rig):
         owner = rig.client.registers("app")[0].owner
         rig.cluster.stop("orchestrator-0")
     file = StateFolder(tmp_path / "state").disk(owner) / "cells"
@@ -158,7 +158,7 @@ def test_machines_that_are_shut_down_with_no_stop_keep_every_register(tmp_path):
     ("restores", "is_edited", "cells"), [(1, False, {3: 7}), (2, False, {3: 7}), (1, True, {})]
 )
 def test_a_restore_keeps_the_left_cells_of_an_unchanged_deployment(tmp_path, restores, is_edited, cells):
-    with with_a_written_register(tmp_path) as (_, rig):
+    with with_a_written_register(tmp_path, restart=False) as (_, rig):
         rig.deploy("later", 200)
         store(rig, "backup", tmp_path / "file").check_returncode()
         if is_edited:

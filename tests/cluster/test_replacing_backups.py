@@ -29,7 +29,7 @@ def test_backups_to_one_file_at_once_all_succeed(tmp_path):
 
 
 def test_a_backup_with_no_leader_keeps_the_cells_of_the_file_that_it_replaces(tmp_path):
-    with with_a_written_register(tmp_path) as (_, rig):
+    with with_a_written_register(tmp_path, restart=False) as (_, rig):
         store(rig, "backup", file := tmp_path / "file").check_returncode()
         assert (cells := recovery.state_of(read_backup(file)).saved_cells)
         rig.cluster.stop("orchestrator-0")
@@ -39,7 +39,7 @@ def test_a_backup_with_no_leader_keeps_the_cells_of_the_file_that_it_replaces(tm
 
 
 def test_a_backup_with_no_leader_replaces_no_file_whose_cells_the_store_lacks(tmp_path):
-    with with_a_written_register(tmp_path) as (_, rig):
+    with with_a_written_register(tmp_path, restart=False) as (_, rig):
         rig.cluster.stop("orchestrator-0")
     store(rig, "backup", file := tmp_path / "file").check_returncode()
     without = recovery.state_of(copy := read_backup(file))

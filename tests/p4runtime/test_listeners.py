@@ -414,7 +414,7 @@ def test_digests_outlast_a_switch_that_restarts_late(own_cluster):
 
 
 def test_digests_outlast_a_stop_that_has_no_leader(tmp_path):
-    with running_rig(tmp_path) as rig, ExitStack() as stack:
+    with running_rig(tmp_path, restart=False) as rig, ExitStack() as stack:
         switch = deployed(rig, stack, entries=STRANGERS, **externs.KEYS)
         findings(switch, *map(externs.frame, (5, 6, 7)))
         eventually(lambda: status_of(switch).queued_digests == 3)

@@ -29,7 +29,7 @@ _WAIT_FOR_A_LEADER_S = 5.0
 _REMEDY = "Run `tasuki apply --force` on the same deployment, or `tasuki store verify --repair-from BACKUP`."
 _NO_LATER_STORE = (
     "This store does not know what happened after the backup. Any later versions are lost, and their numbers "
-    "will be given again."
+    "are given again unless this state folder has noted them."
 )
 _TOKENS_END = (
     "Any tenant's token or named token may have ended since, so none will work. Make new ones with `tasuki "
@@ -146,7 +146,7 @@ def restore(
     """
     from tasuki import api, store
     from tasuki.cluster import StateFolder, ended_token
-    from tasuki.control import recovery
+    from tasuki.control import given_versions, recovery
     from tasuki.control.domain.fleet import highest_epoch
     from tasuki.fabric import load_fabric
 
@@ -166,7 +166,13 @@ def restore(
         state, partial(store.belongs_to_another, cluster=claim)
     )
     ledger_after = partial(
-        recovery.ledger_after_restore, copy, fabric, homes=homes, is_moved=is_moved, keeps_tokens=keep_tokens
+        recovery.ledger_after_restore,
+        copy,
+        fabric,
+        homes=homes,
+        is_moved=is_moved,
+        keeps_tokens=keep_tokens,
+        noted_versions=given_versions.read(StateFolder(state).versions_file),
     )
 
     async def replace_content(opened: "Store") -> tuple[Mapping[str, bytes], Mapping[str, bytes]]:

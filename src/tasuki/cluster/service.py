@@ -154,15 +154,24 @@ class ClusterService:
     async def _save_what_switches_hold(self) -> str | None:
         """Say what could not be saved. A rotation may end meanwhile, and the operator's token with it."""
         supervisor = self._supervisor
+        for role in (Role.ORCHESTRATOR, Role.CONTROLLER):
+            if started := await supervisor.start_if_all_are_stopped(role):
+                log.warning("stopped processes are started, since a planned stop needs them", names=started)
         if not supervisor.keeps_running(Role.ORCHESTRATOR):
             return _NO_ORCHESTRATOR
         async with http_client(supervisor.blueprint, self._state) as client:
             urls, token = supervisor.blueprint.api_urls(), lambda: supervisor.blueprint.operator_token
+            self._wake_paused()
             unsaved = await ask_for_a_stop(client, urls, token, patience_s=_PLANNED_STOP_S)
-            if unsaved and (woken := supervisor.wake_paused()):
-                log.warning("paused processes are woken, to save what they hold", names=woken)
+            if unsaved and self._wake_paused():
                 unsaved = await ask_for_a_stop(client, urls, token, patience_s=_PLANNED_STOP_S)
             return unsaved
+
+    def _wake_paused(self) -> bool:
+        """Say whether any process was paused. A stop would give up its packets and its registers."""
+        if woken := self._supervisor.wake_paused():
+            log.warning("paused processes are woken, to save what they hold", names=woken)
+        return bool(woken)
 
     def _directory(self) -> Directory:
         """Returns that of the present blueprint, which changes as the fabric does."""

@@ -71,6 +71,7 @@ class StateFolder:
         """It exists once this machine has been removed, and names the layout that did so."""
         self.ended_token_file = self.path / "ended-token"
         """A restore's note that this folder's token must be replaced: see `ended_token.py`."""
+        self.versions_file = self.path / "versions.json"
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
         self.lock: int | None = None

@@ -12,6 +12,7 @@ from collections.abc import Callable, Collection
 import structlog
 import uvloop
 
+from tasuki.control import given_versions
 from tasuki.control.collecting import collect_garbage
 from tasuki.control.compiling.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
@@ -229,6 +230,8 @@ async def _lead(server: ServerContext, term: LeaderTerm, solvers: _Solvers, abse
         tasks.create_task(save_last_arrays(leader))
         tasks.create_task(carry_out_guards(server, leader))
         tasks.create_task(expire_unheard_packet_ins(leader))
+        if file := server.settings.versions_file:
+            tasks.create_task(given_versions.keep_noting(file, lambda: leader.state))
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
 

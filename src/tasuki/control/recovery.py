@@ -115,13 +115,15 @@ def ledger_after_restore(
     homes: Mapping[str, HomeRecord] | None = None,
     is_moved: bool = False,
     keeps_tokens: bool = False,
+    noted_versions: Mapping[str, int] | None = None,
 ) -> dict[str, bytes]:
     """Return the ledger that takes the place of `replaced`. Running nodes see it as a later state.
 
     The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`. A
     copy that does not fit it is refused. With the `homes` of its nodes `fabric` is stored too, since a lost
     store may have been all that could tell of a change, to an orchestrator or a machine that missed it. If
-    the store `is_moved` from another cluster file, that file's homes and machines are dropped.
+    the store `is_moved` from another cluster file, that file's homes and machines are dropped. The
+    `noted_versions` stand in for a store that does not know what followed the backup.
     """
     saved, latest = state_of(copy), ledger.load_state(schema.migrated(replaced))
     if is_moved:
@@ -140,6 +142,8 @@ def ledger_after_restore(
         was_its_past=bool(ours and theirs and ours.has_undone(theirs, commit=copy.last_commit)),
         keeps_tokens=keeps_tokens,
     )
+    if noted_versions and not knows_what_followed(copy, replaced):
+        reverting.skip_noted_numbers(state, noted_versions)
     if homes and not topology:
         serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
         last_device_id = max(last_device_id, saved.topology.last_device_id if saved.topology else 0)

@@ -30,5 +30,7 @@ class OrchestratorSettings:
     layout: str = "1"
     certificate_files: tuple[Path, ...] = ()
     claim_on_store: str = ""
+    versions_file: Path | None = None
+    """Where a leader notes the version numbers that have been given: see `given_versions.py`."""
     clock_origin_us: int = 0
     """For a store that has yet to record the origin of programs' timestamps."""

@@ -78,6 +78,7 @@ def _run_control(state: StateFolder, name: str) -> None:
             directory=directory,
             store_url=blueprint.store_url(state),
             claim_on_store=blueprint.claim_on_store,
+            versions_file=state.versions_file,
             target_compiler=partial(Segment, is_on_trial=True),
             deliver_to_networks=blueprint.deliver_to_networks,
             store_members={str(blueprint.address(n, "client")): n for n in blueprint.names(Role.STORE)},

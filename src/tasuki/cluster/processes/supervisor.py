@@ -291,6 +291,15 @@ class Supervisor:
                 return True
         return False
 
+    async def start_if_all_are_stopped(self, role: Role) -> list[str]:
+        """Start the processes of a role that are all kept down, unless nothing is restarted. Name them."""
+        if not self._restart or self.keeps_running(role):
+            return []
+        names = [name for name in self._latest if self._share[name].role is role]
+        for name in names:
+            await self.start(name)
+        return names
+
     def wake_paused(self) -> list[str]:
         """Let each process go on that a signal has paused, and return their names."""
         running = {name: child for name, child in self._latest.items() if child.running}

@@ -3,10 +3,10 @@
 The invariant: **a restore changes what is deployed, and never what has been told to anybody.** A tenant's
 token that has ended stays ended, a version's number is never given to other content, and the audit trail
 keeps its lines. Only the store that is replaced can know of those. If that was lost, any token may have
-ended, so none works unless the operator vouches for them.
+ended, so none works unless the operator vouches for them. Version numbers are also noted outside the store.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime
 
@@ -78,6 +78,13 @@ def _keep_version_numbers(state: State, replaced: State) -> None:
     for deployment in tenancy.deployments_of(replaced, None):
         if not _same_deployment(state, deployment):  # A later backup may bring it back.
             tenancy.note_deleted(state, deployment)
+
+
+def skip_noted_numbers(state: State, highest: Mapping[str, int]) -> None:
+    """Give no version number again that a note outside the store has, by the id of its deployment."""
+    for deployment in tenancy.deployments_of(state, None):
+        if highest.get(deployment.id, 0) > deployment.highest_version:
+            skip_numbers(state, deployment, through=highest[deployment.id])
 
 
 def taken_back(replaced: State, restored: State) -> Iterator[str]:
