@@ -8,7 +8,9 @@ from dataclasses import replace
 import pytest
 
 from tasuki.rollout import AdminState, Build, intent
+from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.hardware import outages
+from tasuki.rollout.operations.health import health_of
 from tasuki.shards import Forks
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive, send_across
@@ -70,12 +72,13 @@ class Sharded(Scenario):
         return replace(build, chain=replace(build.chain, forks=Forks(((1, 2),))))
 
 
-@known_issue("A route must have every segment, and each steered shard is one.")
-def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost():
+@pytest.mark.parametrize("segments", ["uxyz", "UxyZ"])
+@pytest.mark.parametrize(("lost", "other"), [(1, 2), (2, 1)])
+def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost(segments, lost, other):
     links = " ".join(f"w{host}99 {host}e99" for host in "pqrs")
     cluster = Sharded(fabric(links, "pqrs", from_rack="w", to_rack="e"))
-    cluster.deploy("a", "uxyz", blocks=9, copies=1)
-    build, [_, [lost_host], _, _] = cluster.build("a", "uxyz"), cluster.leader.state.current("a").hosts
+    cluster.deploy("a", segments, blocks=9, copies=1)
+    build, [lost_host] = cluster.build("a", segments), cluster.leader.state.current("a").hosts[lost]
 
     def send_flows(sources) -> dict:
         port = build.chain.service.ports[0]
@@ -87,11 +90,15 @@ def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost():
 
     before = send_flows(range(16))
     assert all(packet.delivered for packet in before.values())
-    others = [source for source, packet in before.items() if packet.trail[1][0] == build.programs[2]]
+    others = [source for source, packet in before.items() if packet.trail[1][0] == build.programs[other]]
     assert 0 < len(others) < len(before)
-    cluster.fail_node(lost_host, "kill", 100)
+    cluster.fail_node(lost_host, "kill", 20)
     idle(cluster, 5)
-    expect_once_mended(all(packet.delivered for packet in send_flows(others).values()))
+    assert [source for source, packet in send_flows(range(16)).items() if packet.delivered] == others
+    assert health_of(cluster.situation, cluster.deployment("a")).grade == "degraded"
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] >= 16 - len(others)
+    idle(cluster, 20)
+    assert all(packet.delivered for packet in send_flows(range(16)).values())
 
 
 @pytest.mark.parametrize("has_blocked_drain", [False, True])

@@ -18,7 +18,7 @@ whose way on is closed by full switches does not stand in. It would drop packets
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache, reduce
 from itertools import pairwise
@@ -93,7 +93,7 @@ class _IdleTails:
 class Protector:
     """Adds ECMP paths to a graph. `ledger` must already hold all their loads.
 
-    No bypass passes through the `closed` switches.
+    No bypass passes through the `closed` switches. The groups that lead to `lost_shards` get no hops.
     """
 
     def __init__(
@@ -105,7 +105,9 @@ class Protector:
         hosts: Sequence[SegmentHosts],
         closed: frozenset[str],
         stateful_segments: frozenset[int],
+        lost_shards: Container[int],
     ) -> None:
+        self._lost_shards = lost_shards
         self._stateful_segments = stateful_segments
         self._lane = 0  # The lane of the ECMP path which is being added.
         self._closed = closed
@@ -148,6 +150,8 @@ class Protector:
             groups: NextHopGroups = ((PASS_PORT, entrance),) if course.next_pass else ()
             first_leg = (way_back or ()) if earlier_passes else ecmp_path.legs[0]
             for segment, host in reversed(list(enumerate(ecmp_path.hosts()))):
+                if segment in self._lost_shards:
+                    continue
                 if course.runs:
                     to_ports = None
                     groups = tuple(
@@ -175,7 +179,7 @@ class Protector:
     def _protected_leg(self, course: _Course, segment: int, leg: Path) -> NextHops:
         """Adds the vertices of one leg, each with a bypass, and returns the next hops of its start."""
         next_hops: NextHops = ()
-        for at in reversed(range(len(leg) - 1)):
+        for at in () if segment in self._lost_shards else reversed(range(len(leg) - 1)):
             onward = self._graph.forward(leg[at + 1], next_hops) if next_hops else course.runs[segment]
             add_load(self._shifted[leg[at + 1]], leg[at:], -course.mbps)
             next_hops = (onward, *self._bypass(course, segment, leg[at], _Failure(leg[at], leg[at + 1])))
@@ -297,6 +301,8 @@ class Protector:
 
     def _way_on(self, course: _Course, segment: int, stand_in: str, failure: _Failure) -> NextHops:
         """Leads from a stand-in to a segment: round the failure, or else over the failed link."""
+        if segment in self._lost_shards:
+            return ()
         bypass = self._bypass(course, segment, stand_in, failure)
         return bypass or self._bypass(course.unloaded(), segment, stand_in, failure.healed())
 

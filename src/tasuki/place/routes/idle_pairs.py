@@ -10,10 +10,11 @@ from functools import cache
 from itertools import product
 
 from tasuki.fabric import RiskGroup
-from tasuki.forwarding import Deliver, Run
+from tasuki.forwarding import Deliver
+from tasuki.p4 import PASS_PORT
 from tasuki.place.model import Outage
 from tasuki.place.network import NetworkView
-from tasuki.place.routes.graph import NextHopGroups, NextHops, RouteGraph
+from tasuki.place.routes.graph import NextHops, PortGroups, RouteGraph
 from tasuki.place.routes.traffic import EcmpPath, TrafficMatrix
 
 
@@ -31,7 +32,7 @@ def fatal_to_idle_pairs(
         left_out = {source, *demand} if len(traffic.endpoints) > 1 else demand.keys()
         if len(left_out) == len(traffic.endpoints):
             continue
-        for group, ports in walks.cut_off(entrance, len(ecmp_path.legs) - 1, way, stopping_registers):
+        for group, ports in walks.cut_off(entrance, way, stopping_registers):
             if ports and group not in fatal and walks.outlasts(source, group) and not ports <= left_out:
                 fatal.add(group)
     return fatal
@@ -59,38 +60,38 @@ class _Walks:
         return group.is_outlasted_by(rack, self._in_full_service.beside(rack))
 
     def cut_off(
-        self, entrance: NextHops, last_segment: int, way: int, stopping: Collection[RiskGroup]
+        self, entrance: NextHops, way: int, stopping: Collection[RiskGroup]
     ) -> Iterator[tuple[RiskGroup, set[int]]]:
         """Yields failures, each with the ports that outlast it and that these packets then cannot reach."""
-        nodes, usual = self._to_the_exits(entrance, last_segment, way, ())
+        nodes, usual = self._to_the_exits(entrance, way, ())
         if usual is None:
             return
         on_the_way = {*self._fabric.risk_groups_of(nodes), *stopping}
         for group in on_the_way:
-            _, instead = self._to_the_exits(entrance, last_segment, way, group.nodes)
+            _, instead = self._to_the_exits(entrance, way, group.nodes)
             yield group, self._left_behind(usual, None if group in stopping else instead, group)
         yield from (each for each in usual.cut_off.items() if each[0] not in on_the_way)
 
     def _to_the_exits(
-        self, entrance: NextHops, last_segment: int, way: int, dead: Container[str]
+        self, entrance: NextHops, way: int, dead: Container[str]
     ) -> tuple[list[str], _Exits | None]:
         """Follows a packet through every pass. Returns the nodes, and the exits if it gets that far."""
-        nodes, last_run = [], (last_segment, self._traffic.passes - 1)
-        for vertex in self._graph.walk(entrance, 0, last_segment, dead, all_passes=True, way=way):
+        nodes, any_port = [], next(iter(self._traffic.endpoints))
+        for vertex in self._graph.walk(entrance, any_port, dead, all_passes=True, way=way):
             nodes.append(vertex.node)
-            if isinstance(run := vertex.action, Run) and (run.segment, run.earlier_passes) == last_run:
-                return nodes, self._exits(vertex.groups)
+            if vertex.to_ports and PASS_PORT not in dict(vertex.groups):
+                return nodes, self._exits(vertex.to_ports)
         return nodes, None
 
-    def _find_exits(self, groups: NextHopGroups) -> _Exits:
-        exits = _Exits({port: hops for port, hops in groups if hops and port in self._traffic.endpoints})
+    def _find_exits(self, groups: PortGroups) -> _Exits:
+        exits = _Exits({port: hops for port, hops in groups.next_hops.items() if hops})
         for port, tail in exits.tails.items():
             for group in self._fatal_on(port, tail):
                 exits.cut_off[group].add(port)
         return exits
 
     def _find_fatal_on(self, port: int, tail: NextHops) -> list[RiskGroup]:
-        nodes = [vertex.node for vertex in self._graph.walk(tail, port, -1, ())]
+        nodes = [vertex.node for vertex in self._graph.walk(tail, port, ())]
         outlasted = (each for each in self._fabric.risk_groups_of(nodes[:-1]) if self.outlasts(port, each))
         return [group for group in outlasted if not self._arrives(tail, group)]
 
@@ -102,4 +103,4 @@ class _Walks:
         return {port for port in lost if self.outlasts(port, group)}
 
     def _arrives(self, tail: NextHops, failed: RiskGroup) -> bool:
-        return any(isinstance(each.action, Deliver) for each in self._graph.walk(tail, 0, -1, failed.nodes))
+        return any(isinstance(each.action, Deliver) for each in self._graph.walk(tail, 0, failed.nodes))

@@ -1,6 +1,7 @@
 """Says what is wrong with a routing: pairs with no way, and links with too much."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import cache, partial
 
 from tasuki.fabric import Port, Reason
@@ -16,8 +17,14 @@ def stranded_pairs(
     chain: Chain,
     hosts: Sequence[SegmentHosts],
     ecmp_paths: Mapping[int, Sequence[EcmpPath]],
+    lost_shards: Collection[int],
 ) -> Iterator[Reason]:
-    """Yields a reason for each pair of ports between which some packets have no path."""
+    """Yields a reason for each pair of ports between which some packets have no path.
+
+    If those are only the packets for `lost_shards`, the reason's subjects name them after the pair.
+    """
+    shards = tuple(f"segment {index}" for index in sorted(lost_shards))
+    only_shards = f"no copy of {' or '.join(shards)} is in reach. Packets for the other shards go on"
     ports, why = chain.service.ports, cache(partial(_why_stranded, view, hosts))
 
     @cache
@@ -26,8 +33,12 @@ def stranded_pairs(
 
     for source in ports:
         last_hosts = frozenset(ecmp_path.legs[-1][-1] for ecmp_path in ecmp_paths[source.port])
-        for target in out_of_reach(last_hosts) if last_hosts else ports:
+        cut_off = out_of_reach(last_hosts) if last_hosts else ports
+        for target in cut_off:
             yield _no_path(chain, source, target, why(source.endpoint, target.endpoint))
+        for target in (port for port in ports if port not in cut_off) if shards else ():
+            reason = _no_path(chain, source, target, only_shards)
+            yield replace(reason, subjects=(*reason.subjects, *shards))
 
 
 def pairs_without_an_endpoint(chain: Chain, down: frozenset[str]) -> Iterator[Reason]:

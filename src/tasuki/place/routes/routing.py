@@ -27,6 +27,7 @@ from tasuki.place.routes.backups import Protector
 from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import NextHops, RouteGraph
+from tasuki.place.routes.lost_shards import lost_shards
 from tasuki.place.routes.paths import Link, LinkLedger, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Arbiters, Holders, Replication, StreamPath
@@ -156,6 +157,7 @@ class _Draft:
         self._capacity_mbps = view.network.fabric.capacity_mbps
         self._traffic = TrafficMatrix(chain)
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
+        self._lost_shards = lost_shards(view, chain, self._hosts)
         self._finder = Pathfinder(view, chain, occupancy, (host for row in hosts for host in row))
         self._replications: list[Replication | None] = []
         self._load: Loads = {}
@@ -194,9 +196,10 @@ class _Draft:
         ledger = LinkLedger(self._capacity_mbps, self._occupancy)
         ports_before = {port: load for port, load in before.items() if port != WRITES}
         self._replicate(ledger, ports_before, before.get(WRITES, {}), side)
-        layer = EcmpRouter(
-            self._finder, ledger, self._traffic, [hosts.active for hosts in self._hosts], max_hops
-        )
+        active = [
+            self._hosts[self._lost_shards.get(index, index)].active for index in range(len(self._hosts))
+        ]
+        layer = EcmpRouter(self._finder, ledger, self._traffic, active, max_hops)
         self.ecmp_paths = layer.lay(kept, ports_before)
         for ecmp_path in self.ecmp_paths:
             self._charge(ecmp_path.load(self._traffic))
@@ -361,6 +364,7 @@ class _Draft:
             *reasons.single_failures(self._chain, failures),
             *self._take_over(graph, outage, pickups),
         ]
+        routes = *(route for ecmp_path in self.ecmp_paths for route in ecmp_path.routes()), *failures.backups
         return Routing(
             entries=graph.entries(),
             lasting=lasting,
@@ -371,14 +375,11 @@ class _Draft:
                 for register in segment.registers
                 if hosts.active
             },
-            routes=(
-                *(route for ecmp_path in self.ecmp_paths for route in ecmp_path.routes()),
-                *failures.backups,
-            ),
+            routes=() if self._lost_shards else routes,
             load=self._load,
             spare_load=added(failures.spare_load, self._between_switches(self._cells_only_load)),
             stranded=(
-                *reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths),
+                *reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths, self._lost_shards),
                 *self._missing_ways_back(),
             ),
             warnings=tuple(warnings),
@@ -421,7 +422,14 @@ class _Draft:
         ledger = LinkLedger(self._capacity_mbps, self._occupancy)
         ledger.add(self._load)
         protector = Protector(
-            graph, self._finder, ledger, self._traffic, self._hosts, closed, self._chain.stateful_segments
+            graph,
+            self._finder,
+            ledger,
+            self._traffic,
+            self._hosts,
+            closed,
+            self._chain.stateful_segments,
+            self._lost_shards,
         )
         entrances: list[tuple[EcmpPath, NextHops]] = []
         ways_back: dict[int, list[Path | None]] = {port: [] for port in ecmp_paths}
@@ -437,6 +445,8 @@ class _Draft:
             if found
         )
         failures = try_failures(self._view, graph, self._traffic, entrances, stopping, writes)
+        if self._lost_shards:  # Some flows stop whatever else fails.
+            return replace(failures, backups=(), indispensable=frozenset(), fatal=frozenset())
         return replace(
             failures, fatal=failures.fatal.union(self._with_all_holders(), self._racks_that_stand_by())
         )

@@ -37,7 +37,7 @@ def health_of(situation: Situation, deployment: Deployment) -> Health:
         why = "the cluster is stopped" if situation.state.stop else "its routes are not installed yet"
         return Health("down", (Reason(code, f"{deployment.name} carries no traffic: {why}."),))
     reasons = tuple(_flaws(situation, deployment, release, current))
-    if _flows(release) <= {each.subjects[0] for each in current.routing.stranded}:
+    if _flows(release) <= {each.subjects[0] for each in current.routing.stranded if not each.subjects[1:]}:
         return Health("down", reasons)
     return Health("degraded" if reasons else "healthy", reasons)
 

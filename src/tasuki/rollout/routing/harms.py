@@ -42,9 +42,16 @@ def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reas
 
 
 def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
-    """List the pairs of ports that have a path on the old routes, and none on the new."""
-    already = {reason.subjects for reason in old.stranded}
-    return tuple(reason for reason in new.stranded if reason.subjects not in already)
+    """List the pairs of ports that have a path on the old routes, and none on the new.
+
+    A reason that names shards after its pair is only about the packets for those.
+    """
+    already = {reason.subjects[0]: reason.subjects[1:] for reason in old.stranded}
+
+    def is_known(pair: str, *shards: str) -> bool:
+        return pair in already and (not already[pair] or (bool(shards) and {*shards} <= {*already[pair]}))
+
+    return tuple(reason for reason in new.stranded if not is_known(*reason.subjects))
 
 
 def gives_paths_back(state: State, pending: Generation) -> bool:
@@ -53,7 +60,7 @@ def gives_paths_back(state: State, pending: Generation) -> bool:
     if current is None or pending.release is None:
         return False
     old, new = current.routing, pending.routing
-    return len(new.stranded) < len(old.stranded) and not newly_stranded(old, new)
+    return bool(newly_stranded(new, old)) and not newly_stranded(old, new)
 
 
 def worsened_links(old: Routing, new: Routing) -> tuple[Reason, ...]:

@@ -406,9 +406,10 @@ def _with_silent_ports_stranded(routing: Routing, release: Release, silent: froz
     """List the flows of silent endpoints as stranded. They have routes, but for now no path."""
     if not silent:
         return routing
-    stranded = {reason.subjects: reason for reason in routing.stranded}
+    stranded = {reason.subjects[0]: reason for reason in routing.stranded}
     for reason in pairs_without_an_endpoint(release.chain, silent):
-        stranded.setdefault(reason.subjects, reason)
+        if stranded.setdefault(reason.subjects[0], reason).subjects[1:]:  # It was only about some shards.
+            stranded[reason.subjects[0]] = reason
     return replace(routing, stranded=tuple(stranded.values()))
 
 
