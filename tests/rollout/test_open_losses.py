@@ -72,7 +72,7 @@ class Sharded(Scenario):
         return replace(build, chain=replace(build.chain, forks=Forks(((1, 2),))))
 
 
-@pytest.mark.parametrize("segments", ["uxyz", "UxyZ"])
+@pytest.mark.parametrize("segments", ["uxyz", "Uxyz"])
 @pytest.mark.parametrize(("lost", "other"), [(1, 2), (2, 1)])
 def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost(segments, lost, other):
     links = " ".join(f"w{host}99 {host}e99" for host in "pqrs")
