@@ -1,11 +1,14 @@
-# Open: one lost shard drops the packets of all the others
+# One lost shard dropped the packets of all the others
 
 **Found by** a model that wrote none of the code, on 0.7.0.
 
 **Seen.** A steered table had three shards, and the fabric no room to rebuild one. Both hosts of one shard were killed. Of 3,000 packets whose trace avoided those switches, none arrived (once 36), in three runs of three. They were counted as `no_path`.
 
-**Cause,** by reading. A route must have every segment, and each steered shard is one. So the leader strands all pairs of ports (`place/routes/reasons.py`).
+**Cause.** An ECMP path has a leg for every segment, and each steered shard is one. With no path at all, every pair of ports was stranded.
 
-**Test.** `test_the_flows_of_one_steered_shard…` in `tests/rollout/test_open_losses.py`, which is expected to fail.
+**Fix.** A lost shard's legs are laid to another shard of its fork, and get no entries (`place/routes/lost_shards.py`). The fork's group for it has no hops, so only its packets wait or are dropped. Leases already passed over such a group.
+The pairs stay listed as stranded, with the shard named, so the planner is as eager to rebuild it as before. The deployment is `degraded`, and not `down`.
 
-No fix has been tried. One needs routes that drop only at the fork to the lost shard.
+**What it leaves.** Such routes are not listed in the status, since the planner would take the borrowed legs for real ones. Copies of packets count as excess meanwhile.
+
+**Test.** `test_the_flows_of_one_steered_shard…` in `tests/rollout/test_open_losses.py`.
