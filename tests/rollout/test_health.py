@@ -4,6 +4,7 @@ from tasuki.rollout import intent
 from tasuki.rollout.operations.health import health_of
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
+from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_stops import start, stop
 
@@ -69,3 +70,14 @@ def test_it_is_down_while_the_cluster_is_stopped():
     start(cluster)
     cluster.settle()
     assert verdict(cluster) == ("healthy", set())
+
+
+def test_a_copy_that_an_edit_replaces_in_place_is_not_shown_as_lost():
+    cluster = Scenario(fabric("wp9 wq9 pe9 qe9", "pq", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", blocks=9)
+    assert cluster.submit("a", "y", blocks=9) is None
+    assert all(copy.evicts for _, copy in cluster.leader.state.target(cluster.deployment("a")).copies())
+    for _ in range(100):
+        cluster.tick(cluster.send_packets)
+        assert "lost_copies" not in verdict(cluster)[1]
+    assert cluster.deployment("a").live_version == 2

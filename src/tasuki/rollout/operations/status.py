@@ -152,11 +152,18 @@ def lost_copies(situation: Situation, deployment: Deployment) -> int:
     isolated = situation.isolated_switches()
     for segment, copy in serving.copies() if serving else ():
         is_usable = situation.up(copy.switch) and copy.switch not in isolated
-        is_there = is_usable and segment.id in situation.loaded(copy.switch)
-        lost += not is_there and situation.admin_state(copy.switch) is AdminState.IN_SERVICE
+        is_lost = not is_usable or _lacks_by_failure(situation, copy.switch, segment.id)
+        lost += is_lost and situation.admin_state(copy.switch) is AdminState.IN_SERVICE
     if serving and not situation.state.requested():
         lost += sum(max(0, serving.chain.service.copies - len(hosts)) for hosts in serving.hosts)
     return lost
+
+
+def _lacks_by_failure(situation: Situation, switch: str, segment: str) -> bool:
+    """Say whether a switch lacks a segment, other than by an order, as when an edit has replaced it there."""
+    node, report = situation.state.node(switch), situation.observed.reports[switch]
+    has_its_pipeline = report.pipeline and (report.boot, report.pipeline) == (node.boot, node.pipeline.number)
+    return not has_its_pipeline and segment not in situation.loaded(switch)
 
 
 def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: bool = True) -> str | None:
