@@ -8,17 +8,19 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki.fabric import StockSwitch
-from tasuki.forwarding.packets import GroupExit, Rule, split_records
+from tasuki.forwarding.marks import Ordering
+from tasuki.forwarding.packets import MARK_MARKER, MARKER, GroupExit, Rule, record, split_records
 from tasuki.stock import HEADER_BYTES, LinkHeader, SwitchOrder
 from tasuki.stock.base import CPU_PORT
 from tasuki.stock_agent.loop import StockLoop
 from tests.stock_agent.test_replicas import runners_on
 from tests.support.interpreted_switch import InterpretedSwitch
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.programs import samples
 from tests.support.stock import driving, short_folder
 from tests.support.waiting import PATIENCE_S
 
-TAG, GENERATION, INWARD, ONWARD = 1, 7, 0, 1
+TAG, GENERATION, INWARD, ONWARD, RACK = 1, 7, 0, 1, 2
 PORTS, SPARE_PORT = {INWARD: 1, ONWARD: 2}, 3
 
 
@@ -39,7 +41,8 @@ class Relay:
         loop.expect("s", routes)
         for link in PORTS:
             loop.set_usable(link, True)
-        loop.set_rule(TAG, Rule(frozenset({INWARD}), dict.fromkeys(range(4), GroupExit(ONWARD, 9)), runner))
+        exits = dict.fromkeys(range(4), GroupExit(ONWARD, 9))
+        loop.set_rule(TAG, Rule(frozenset({INWARD, RACK}), exits, runner, ordering=Ordering(tables=(1,))))
 
     def _transmit(self, port, frame):
         if port == SPARE_PORT:
@@ -89,3 +92,14 @@ def test_a_packet_on_its_way_to_the_agent_is_not_passed_when_a_silent_link_answe
     relay.turn()
     relay.arrive(3)
     assert relay.sent == [0, 1, 2, 3]
+
+
+@known_issue("Packets have no marks on a cable, so the loop checks none.")
+def test_a_register_does_not_meet_a_packet_that_a_later_one_has_passed(relay):
+    relay.turn()
+    for number in (2, 1):
+        mark = record(MARKER, MARK_MARKER.pack(TAG, 1, number))
+        relay.loop.process(RACK, mark + record(TAG, samples.frame(a=number)))
+    relay.turn()
+    assert relay.sent in ([2], [2, 1])
+    expect_once_mended(relay.sent == [2])
