@@ -60,7 +60,8 @@ class Rack(Bench):
     def next_probe(self):
         """From now on the datapath probes the lane itself. Returns the fields of a probe."""
         self.datapath.add_sender(GENERATION, 0, ENTRANCE, 1, [])
-        self.enter(bytes(14))
+        self.loop.enter(record(0, vxlan_header(VNI) + bytes(14)))
+        self.datapath.poll()
         self.feed(frame(frames.PROBE), OUT)  # The lane's probe goes ahead of the link's answer.
         probes = (body for kind, body in self.frames_on(OUT) if kind == frames.LEASE)
         return frames.LEASE_HEAD.unpack(next(probes))

@@ -32,7 +32,7 @@ LEASE_HEAD = struct.Struct("<QHHdQH??")
 The way back follows, with two bytes for each link.
 """
 URGENCY_UNIT = 1 << 13
-"""The top bits of a lane's group say how far the lane is behind. Only datapaths use them: see native/leases.c."""
+"""The top bits of a group say how far its lane is behind. Only datapaths use them: see native/leases.c."""
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 

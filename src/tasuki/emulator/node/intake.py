@@ -56,7 +56,7 @@ TRAINS_FROM_PPS = 2000
 LONGEST_TRAIN = 128
 
 _VNI_OFFSET_BYTES = 4
-# The kernel charges a socket this much for a full-sized datagram. At a quarter full, a socket loses its trains.
+# What the kernel charges a socket for a full-sized datagram. At a quarter full, a socket loses its trains.
 _DATAGRAM_CHARGE_BYTES, _BATCHES_IN_A_BUFFER = 2304, 4
 SO_TIMESTAMPNS = 35  # Linux's, which the socket module lacks.
 
