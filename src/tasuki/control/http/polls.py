@@ -11,7 +11,7 @@ from cachetools import TTLCache
 from tasuki.rollout import Deployment, Situation
 from tasuki.rollout.model.indexed import mapped
 
-LONGEST_POLL_S = 0.5
+LONGEST_POLL_S = 1.0
 
 
 @mapped

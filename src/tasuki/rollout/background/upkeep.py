@@ -103,7 +103,7 @@ class Upkeep:
         self._tried_to_spread: dict[str, Hashable] = {}
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._shortening = Shortening(now().now_s)
-        self._looked_at_all_s = -float("inf")
+        self._looked_at_all_s = self._crowd_seen_s = -float("inf")
         self._displacing = SlotQueue(now, lambda _: 1)
         self._compaction, self._compacting_budget = Compaction(now, admission), Budget()
 
@@ -131,6 +131,8 @@ class Upkeep:
 
     def _optional_work(self, situation: Situation) -> Iterator[Procedure[None]]:
         """To find any takes a walk of all deployments."""
+        if self._edits_under_way(situation) >= situation.policy.fewest_in_a_crowd:
+            self._crowd_seen_s = situation.now_s
         if found := self._next_to_improve(situation):
             deployment, release = found
             self._improving.add(deployment.id)
@@ -461,8 +463,12 @@ class Upkeep:
         situation = self._now()
         if 0 <= situation.now_s - situation.memory.traffic.shed_s < _CALM_AFTER_SHEDDING_S:
             return True
-        acknowledged = len(awaiting_flips(situation.state))
-        return self._admission.admitting + acknowledged >= situation.policy.edits_before_upkeep_yields
+        if 0 <= situation.now_s - self._crowd_seen_s < situation.policy.detour_lasts_s:
+            return True  # One crowd often follows another, and a move in the gap would hold the next one up.
+        return self._edits_under_way(situation) >= situation.policy.edits_before_upkeep_yields
+
+    def _edits_under_way(self, situation: Situation) -> int:
+        return self._admission.admitting + len(awaiting_flips(situation.state))
 
     # Copies that fail together
 
