@@ -13,6 +13,7 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.forwarding.node import LOST_DIGESTS
 from tasuki.forwarding.reports import UNAWAITED_WITHIN_S
+from tasuki.place import Routing
 from tasuki.rollout import (
     Damage,
     Deployment,
@@ -31,6 +32,7 @@ from tasuki.rollout import (
 from tasuki.rollout.counts.accounts import packets_of, queued_messages
 from tasuki.rollout.hardware.changes import safe_mtu_bytes
 from tasuki.rollout.intent import tenancy
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
 from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.operations.status import warnings_of_routes
@@ -177,9 +179,14 @@ def deployment(
         **counts.ages(situation, shown.id),
         count_gaps=counts.gaps(shown.id),
         register_losses=totals.register_losses,
-        stranded=reasons(current.routing.stranded if current else ()),
+        stranded=_stranded(current.routing) if current else (),
         warnings=reasons(warnings),
     )
+
+
+@cached_while_alive
+def _stranded(routing: Routing) -> tuple[api.Reason, ...]:
+    return reasons(routing.stranded)
 
 
 def _may_serve(state: State, shown: Deployment) -> Iterator[Release]:

@@ -21,6 +21,7 @@ from tasuki.place import (
     subjects_without_an_endpoint,
 )
 from tasuki.rollout.model.guards import GuardRecord
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.run_states import RunState
 from tasuki.shards import Sharding
 from tasuki.split.result import COMPILER_VERSION
@@ -231,6 +232,12 @@ class Build:
         return self.compiler < COMPILER_VERSION
 
 
+@cached_while_alive
+def _excusals(_chain: Chain, _routing: Routing) -> dict[frozenset[str], Routing]:
+    """Keep the last answer of `Release.excusing`. Each step asks again, about every pair of ports."""
+    return {}
+
+
 @dataclass(frozen=True, eq=False)
 class Release:
     """A build and its placement. A repair or a better split is a new release of the same version."""
@@ -257,10 +264,13 @@ class Release:
         """Return routes in which the flows of these racks do not count as stranded."""
         if not (racks and routing.stranded):
             return routing
-        excused = subjects_without_an_endpoint(self.chain, racks)
-        return replace(
-            routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused)
-        )
+        known = _excusals(self.chain, routing)
+        if racks not in known:
+            excused = subjects_without_an_endpoint(self.chain, racks)
+            stranded = tuple(each for each in routing.stranded if each.subjects not in excused)
+            known.clear()
+            known[racks] = replace(routing, stranded=stranded)
+        return known[racks]
 
     def is_flawed_on(self, routing: Routing, inevitable: frozenset[str]) -> bool:
         """Say whether routes have a kind of flaw that its primary paths do not.

@@ -9,10 +9,11 @@ from itertools import permutations
 from typing import Literal
 
 from tasuki.fabric import Reason
-from tasuki.place import SINGLE_FAILURE, single_failures
+from tasuki.place import SINGLE_FAILURE, Routing, single_failures
 from tasuki.place.routes.reasons import subject_of_pair
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.operations.status import lost_copies
 from tasuki.rollout.view.situation import Situation
 
@@ -37,9 +38,14 @@ def health_of(situation: Situation, deployment: Deployment) -> Health:
         why = "the cluster is stopped" if situation.state.stop else "its routes are not installed yet"
         return Health("down", (Reason(code, f"{deployment.name} carries no traffic: {why}."),))
     reasons = tuple(_flaws(situation, deployment, release, current))
-    if _flows(release) <= {each.subjects[0] for each in current.routing.stranded if not each.subjects[1:]}:
+    if current.routing.stranded and _strands_every_flow(release, current.routing):
         return Health("down", reasons)
     return Health("degraded" if reasons else "healthy", reasons)
+
+
+@cached_while_alive
+def _strands_every_flow(release: Release, routing: Routing) -> bool:
+    return _flows(release) <= {each.subjects[0] for each in routing.stranded if not each.subjects[1:]}
 
 
 def _flows(release: Release) -> set[str]:

@@ -13,6 +13,7 @@ from tasuki.place import (
 from tasuki.rollout.counts.losses import is_hit
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.state import State
@@ -41,6 +42,7 @@ def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reas
     return ()
 
 
+@cached_while_alive
 def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
     """List the pairs of ports that have a path on the old routes, and none on the new.
 

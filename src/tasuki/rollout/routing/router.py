@@ -45,6 +45,7 @@ from tasuki.rollout.view.route_orders import CouldGain
 from tasuki.rollout.view.situation import Situation
 
 MOST_BYTECODE_PPS = 10_000
+_PAIRS_IN_A_PIECE = 1024
 
 
 def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generation) -> Routing:
@@ -228,7 +229,7 @@ class Router:
         if isinstance(first_tags, Refusal):
             return first_tags
         invited = situation.silent_endpoints().intersection(routing.entries)
-        routing = _with_silent_ports_stranded(routing, release, invited)
+        routing = yield from _with_silent_ports_stranded(routing, release, invited)
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
         is_makeshift = bool(borrows_from or job.without_bypasses)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
@@ -417,12 +418,16 @@ def _has_leave_to_drop(state: State, deployment: Deployment) -> bool:
     return bool(state.may_drop()) or (current is not None and current.has_leave_to_drop)
 
 
-def _with_silent_ports_stranded(routing: Routing, release: Release, silent: frozenset[str]) -> Routing:
+def _with_silent_ports_stranded(
+    routing: Routing, release: Release, silent: frozenset[str]
+) -> Procedure[Routing]:
     """List the flows of silent endpoints as stranded. They have routes, but for now no path."""
     if not silent:
         return routing
     stranded = {reason.subjects[0]: reason for reason in routing.stranded}
-    for reason in pairs_without_an_endpoint(release.chain, silent):
+    for count, reason in enumerate(pairs_without_an_endpoint(release.chain, silent), 1):
+        if count % _PAIRS_IN_A_PIECE == 0:
+            yield ForSlice()
         if stranded.setdefault(reason.subjects[0], reason).subjects[1:]:  # It was only about some shards.
             stranded[reason.subjects[0]] = reason
     return replace(routing, stranded=tuple(stranded.values()))
