@@ -33,7 +33,7 @@ from tasuki.rollout.view.backups import guarded_plans
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
 
-_ROOMY_SHARE = 0.85
+ROOMY_SHARE = 0.85
 """Where backups would fill no link beyond this share, a detour is sure to be found, and is not worked out."""
 
 
@@ -260,7 +260,7 @@ class FabricAtRest:
         """Say whether some links have ample room, even with `more` load on them."""
         capacity_mbps, taken = self._situation.fabric.capacity_mbps, room.total.load
         for link in links:
-            if taken.get(link, 0.0) + more.get(link, 0.0) > _ROOMY_SHARE * capacity_mbps.get(link, 0.0):
+            if taken.get(link, 0.0) + more.get(link, 0.0) > ROOMY_SHARE * capacity_mbps.get(link, 0.0):
                 return False
         return True
 

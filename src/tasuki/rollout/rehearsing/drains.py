@@ -3,12 +3,14 @@
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import replace
+from functools import cached_property
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     GENERATIONS,
     SINGLE_FAILURE,
     Load,
+    Network,
     Outage,
     Placement,
     Routing,
@@ -17,7 +19,7 @@ from tasuki.place import (
 )
 from tasuki.rollout.model.deployment_records import ExplicitRoutes, Release, Step
 from tasuki.rollout.model.indexed import cached_while_alive
-from tasuki.rollout.rehearsing.at_rest import Charges, FabricAtRest, HostRows, Posture
+from tasuki.rollout.rehearsing.at_rest import ROOMY_SHARE, Charges, FabricAtRest, HostRows, Posture
 from tasuki.rollout.routing.harms import harm
 from tasuki.rollout.routing.schedule import along, explicit_routes
 from tasuki.rollout.view.backups import breaches_by_taking
@@ -55,11 +57,7 @@ class DrainRehearsal(FabricAtRest):
                 return breaches
         moving = [each for each in crossing if carries_through(each.routes, switch)]
 
-        # Some deployments' backups prove nothing, if other deployments' detours may take their room.
-        spare_load: dict[tuple[str, str], float] = defaultdict(float)
-        for link, mbps in (item for each in moving for item in each.routes.spare_load.items()):
-            spare_load[link] += mbps
-        to_route = [] if self._is_sure_to_work(switch, moving, room, crossing, spare_load) else moving
+        to_route = [] if self._is_sure_to_work(switch, moving, room, crossing) else moving
         # Flows with no demand cross no link on paper, and may still be cut off.
         in_doubt = [
             each for each in crossing if not (_has_backups(each) or carries_through(each.routes, switch))
@@ -77,23 +75,41 @@ class DrainRehearsal(FabricAtRest):
         return reasons
 
     def _is_sure_to_work(
-        self, switch: str, moving: list[Posture], given: Charges, crossing: list[Posture], spare_load: Load
+        self, switch: str, moving: list[Posture], given: Charges, crossing: list[Posture]
     ) -> bool:
         """Say whether all that must move have a way round a switch with ample room, and need no step.
 
         A deployment's backups are such a way. Only the others are routed, which is seldom more than the one
         that rolls out.
         """
-        links = [link for each in moving if _has_backups(each) for link in each.routes.spare_load]
-        if not self._are_roomy(links, given, spare_load):
+        if not self._have_backups_room(moving, given):
             return False
         if not (unproven := [each for each in moving if not _has_backups(each)]):
             return True
+        links = [link for each in moving if _has_backups(each) for link in each.routes.spare_load]
+        spare_load = _spare_load_of(moving)
         room = self._holding(given, crossing)
         found = self._detours(switch, unproven, room, ())
         if isinstance(found, Refusal) or any(each.without_bypasses for each in found):
             return False
         return self._are_roomy([*links, *(link for each in found for link in each.load)], room, spare_load)
+
+    def _have_backups_room(self, moving: list[Posture], given: Charges) -> bool:
+        """Say whether the links of their backups stay roomy if all turn to them at once.
+
+        A light load can be too much only for a busy link. No more is held in `given` than at rest.
+        """
+        spare_loads = [each.routes.spare_load for each in moving if _has_backups(each)]
+        if sum(_most_spare_mbps(each.routes) for each in moving) <= _light_mbps(self._situation.network):
+            links = [link for load in spare_loads for link in load.keys() & self._busy_links]
+        else:
+            links = [link for load in spare_loads for link in load]
+        return not links or self._are_roomy(links, given, _spare_load_of(moving))
+
+    @cached_property
+    def _busy_links(self) -> set[tuple[str, str]]:
+        light_mbps = _light_mbps(self._situation.network)
+        return {link for link, mbps in self._room.total.load.items() if mbps > light_mbps}
 
     def _holding(self, given: Charges, postures: list[Posture]) -> Charges:
         """Return a copy of `given`, in which these postures hold their room until they have left it."""
@@ -186,6 +202,24 @@ def draining(job: RouteJob, switches: Collection[str]) -> RouteJob:
     hosts = tuple(tuple(host for host in row if host not in switches) for row in job.hosts)
     outage = replace(job.outage, draining=job.outage.draining.union(switches))
     return replace(job, hosts=hosts, outage=outage, pickups=(), with_backups=False, spare_sram=None)
+
+
+def _spare_load_of(postures: list[Posture]) -> Load:
+    spare_load: dict[tuple[str, str], float] = defaultdict(float)
+    for link, mbps in (item for each in postures for item in each.routes.spare_load.items()):
+        spare_load[link] += mbps
+    return spare_load
+
+
+@cached_while_alive
+def _most_spare_mbps(routes: Placement | Routing) -> float:
+    return max(routes.spare_load.values(), default=0.0)
+
+
+@cached_while_alive
+def _light_mbps(network: Network) -> float:
+    """Return the load of which two leave any link roomy."""
+    return ROOMY_SHARE * min(network.fabric.capacity_mbps.values(), default=0.0) / 2
 
 
 def _has_backups(posture: Posture) -> bool:
