@@ -3,7 +3,9 @@
 import sys
 from dataclasses import replace
 
+from tasuki.control import views
 from tasuki.rollout.routing import buffering
+from tasuki.rollout.routing.harms import NO_ROUTES, newly_stranded
 from tests.rollout.scenario import Scenario, small_clos
 from tests.support.known_issues import expect_once_mended, known_issue
 
@@ -49,3 +51,21 @@ def test_the_reasons_for_a_rack_that_is_down_are_no_more_than_the_ports():
     cluster = with_a_rack_down(8)
     cluster.until(lambda: cluster.leader.state.current("a").routing.stranded)
     expect_once_mended(len(cluster.leader.state.current("a").routing.stranded) <= 8)
+
+
+def test_the_stranded_pairs_are_gone_through_once_however_many_steps_and_reads_ask():
+    cluster = with_a_rack_down(8)
+    cluster.until(lambda: cluster.leader.state.current("a").routing.stranded)
+    situation, deployment = cluster.situation, cluster.deployment("a")
+    routing, release = situation.state.current("a").routing, situation.state.target(deployment)
+    counts, racks = views.PacketCounts().of(situation, situation.state), situation.silent_endpoints()
+    for ask in (
+        lambda: newly_stranded(NO_ROUTES, routing),
+        lambda: release.excusing(routing, racks),
+        lambda: _stranded_in_the_status(situation, deployment, counts)[0],
+    ):
+        assert ask() is ask()
+
+
+def _stranded_in_the_status(situation, deployment, counts):
+    return views.deployment(situation, deployment, counts, None).stranded

@@ -1,9 +1,11 @@
 """The background search comes round to every deployment, and rests when there is nothing new to try."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 from tasuki.rollout import DEFAULT_POLICY, State
 from tasuki.rollout.background.searches import Searches
+from tasuki.rollout.background.upkeep import Upkeep
 from tests.rollout.scenario import Scenario
 
 
@@ -65,3 +67,17 @@ def test_a_repeated_search_waits_for_other_searches_but_an_overtaken_search_does
     searches.take_back("b")
     assert searches.next_due(state, now_s + 1, under_way={"a"})[0].id == "b"
     assert searches.begin("b", "", now_s + 1) == first[1]
+
+
+def test_a_better_split_does_not_slip_into_the_gap_between_two_crowds():
+    cluster = Scenario()
+    situation = cluster.situation
+    admission = SimpleNamespace(
+        admitting=DEFAULT_POLICY.fewest_in_a_crowd, fitter=SimpleNamespace(compiling=0)
+    )
+    upkeep = Upkeep(lambda: situation, admission, splitters=1)
+    list(upkeep.due())
+    admission.admitting, situation = 0, replace(situation, now_s=cluster.now_s + 1)
+    assert upkeep._must_stand_back()
+    situation = replace(situation, now_s=cluster.now_s + DEFAULT_POLICY.detour_lasts_s + 1)
+    assert not upkeep._must_stand_back()
