@@ -14,3 +14,5 @@ The pulse has a key of its own, so the fence's chain of writes is untouched, and
 
 **Cost.** A starved leader stays although another orchestrator may have a whole core. One that hangs while starved stays until it has had its second, and 60 s at most.
 A long call in C, such as a collection of garbage, stops the thread too.
+
+The thread has since given way to [a process](../bugs/leader-stalls/a-busy-leader-was-deposed.md), which also vouches for a leader that is busy.

@@ -12,3 +12,6 @@ Flows of such deployments had twice been seen to stand still for 25 s until a re
 **Test.** `tests/rollout/test_many_ports.py`. Another tenant's longest wait for its status fell from 14.0 to 2.2 s, in one run of each.
 
 **Not mended.** A silent rack's stranded pairs are still listed one by one, 196,096 of them here. That holds the leader for 1 to 4 s.
+
+**Later.** They are still listed, but once for each generation, and in time slices. Before, each step went through them again, and so did each read of the status: with 49,152 pairs, 0.35 s a read, and now 0.003 s after a first of 0.6 s.
+Writing such an answer out still takes 0.06 s, for 10 MB, since the API has a reason for each pair.
