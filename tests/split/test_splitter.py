@@ -94,6 +94,27 @@ def test_an_edit_of_one_table_leaves_every_other_segment_the_same_to_the_byte():
     assert [segment.tables for segment in changed] == [("t3", "t4", "t5")]
 
 
+def with_tables_renamed(program, names):
+    tables = (
+        replace(t, name=names.get(t.name, t.name), next=names.get(t.next, t.next)) for t in program.nodes()
+    )
+    return replace(program, ingress=p4.ControlFlow(names.get("t0", "t0"), {t.name: t for t in tables}))
+
+
+@pytest.mark.parametrize(
+    "renamed", [["t4"], [f"t{number}" for number in range(0, STEPS, 2)]], ids=["one", "half"]
+)
+def test_renamed_tables_stay_in_their_segments(renamed):
+    """The first split is for smaller switches, so a new search would cut elsewhere."""
+    before, names = (
+        split_of(chain(), model=replace(TINY, stages=2)),
+        {name: f"new_{name}" for name in renamed},
+    )
+    after = split_of(with_tables_renamed(chain(), names), previous=before)
+    expected = [tuple(names.get(table, table) for table in each.tables) for each in before.segments]
+    assert [each.tables for each in after.segments] == expected
+
+
 def test_an_edit_of_a_split_that_parks_nothing_goes_on_without_parking_while_that_fits():
     program = chain(t0=link(0, Assign(samples.B, Param(0))))
     before = split_of(program, passes=ALL_PASSES - {"park"})

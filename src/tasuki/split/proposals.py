@@ -3,6 +3,7 @@
 import math
 import re
 import zlib
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -15,7 +16,7 @@ from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.split import search
 from tasuki.split.analysis import analyse
-from tasuki.split.carry import Abstraction, SegmentPart, WorstPacket, parts_of, witness_of
+from tasuki.split.carry import Abstraction, SegmentPart, WorstPacket, parts_of, renamed_node, witness_of
 from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation
 from tasuki.split.packaging import SplitWriter, plain_split
@@ -59,13 +60,17 @@ _Segments = tuple[tuple[int, ...], ...]
 
 @dataclass(frozen=True, slots=True)
 class SearchMemo:
-    """Where the search ended, with a fingerprint of each table's code, or else where the plain split cut."""
+    """Where the search ended, with a fingerprint of each table's code, or else where the plain split cut.
+
+    `shapes` are fingerprints of only the keys and the size, by which a table is known under a new name.
+    """
 
     start: search.Start | None = None
     fingerprints: dict[str, int] | None = None
     landmarks: list[tuple[str, int]] | None = None
     parks: bool = True
     outlines: tuple[int, ...] = ()
+    shapes: dict[str, int] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,8 +163,8 @@ class SearchingCompiler:
 
     def propose(self, memo: SearchMemo, search_s: float | None = None) -> SplitProposal | Refusal:
         abstraction, solve = self._abstraction, self._solve
-        fingerprints = _fingerprints(abstraction)
-        start = _start(memo, fingerprints, improve=self.improves)
+        fingerprints, shapes = _fingerprints(abstraction), _shapes(abstraction)
+        start = _start(memo, fingerprints, shapes, improve=self.improves)
         search_s = self.search_s() if search_s is None else search_s
         if self.improves and start:
             # A search that starts from a split stays near it, and edits may have left a better one elsewhere.
@@ -172,10 +177,9 @@ class SearchingCompiler:
         best = self._parts(solution.segments)
         writer = SplitWriter(abstraction, best, self._mapper)
         outlines = outlines_of(abstraction.flow, best, fingerprints)
+        parks = "park" in abstraction.passes
         stored = msgspec.msgpack.encode(
-            SearchMemo(
-                solution.restart, fingerprints, parks="park" in abstraction.passes, outlines=tuple(outlines)
-            )
+            SearchMemo(solution.restart, fingerprints, parks=parks, outlines=tuple(outlines), shapes=shapes)
         )
         return SplitProposal(
             solution.carried_bytes,
@@ -251,9 +255,16 @@ def unsupported(error: UnsupportedError) -> Refusal:
 
 def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
     tables = (msgspec.structs.replace(unit.table, next=None, source="") for unit in abstraction.flow.units)
-    return {
-        table.name: zlib.crc32(_NUMBER_OF_A_LOCAL.sub(rb"\1", msgspec.json.encode(table))) for table in tables
-    }
+    return {table.name: _hashed(table) for table in tables}
+
+
+def _shapes(abstraction: Abstraction) -> dict[str, int]:
+    tables = (unit.table for unit in abstraction.flow.units)
+    return {table.name: _hashed((table.keys, table.max_size)) for table in tables}
+
+
+def _hashed(code: object) -> int:
+    return zlib.crc32(_NUMBER_OF_A_LOCAL.sub(rb"\1", msgspec.json.encode(code)))
 
 
 def memo_of(previous: Split | None) -> SearchMemo:
@@ -264,8 +275,27 @@ def memo_of(previous: Split | None) -> SearchMemo:
     return SearchMemo()
 
 
-def _start(memo: SearchMemo, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
+def _start(
+    memo: SearchMemo, fingerprints: dict[str, int], shapes: dict[str, int], *, improve: bool
+) -> search.Start | None:
     if memo.start is None:
         return None
     edited = frozenset(name for name, _ in fingerprints.items() ^ (memo.fingerprints or {}).items())
-    return replace(memo.start, edited=edited, seeks_gains=improve)
+    start, renames = memo.start, _renames(memo.shapes or {}, shapes)
+    if renames:
+        renamed = partial(renamed_node, tables=renames)
+        segments = tuple(tuple(map(renamed, names)) for names in start.segments)
+        start = replace(start, segments=segments, repeated=frozenset(map(renamed, start.repeated)))
+    rewritten = edited.intersection(fingerprints).difference(renames.values())
+    return replace(
+        start, edited=edited, seeks_gains=improve, keeps_most=2 * len(rewritten) < len(fingerprints)
+    )
+
+
+def _renames(old_shapes: Mapping[str, int], shapes: Mapping[str, int]) -> dict[str, str]:
+    """Pair each table that is gone with the first new one of its shape. A wrong pair only costs time."""
+    new_names: dict[int, deque[str]] = defaultdict(deque)
+    for name in (name for name in shapes if name not in old_shapes):
+        new_names[shapes[name]].append(name)
+    gone = ((name, new_names[shape]) for name, shape in old_shapes.items() if name not in shapes)
+    return {name: alike.popleft() for name, alike in gone if alike}

@@ -1,5 +1,6 @@
 """States a program's data flow as the search's problem, in which a cut costs what the passes leave."""
 
+import re
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -30,6 +31,7 @@ Node = Unit | list[Term]
 """A table, or the glue that computes some points."""
 
 OUTPUT = "the output"
+_GLUE_NAME = re.compile(r"(.* after )(.*)( #\d+)")
 
 
 @dataclass(frozen=True)
@@ -76,6 +78,12 @@ def abstract(flow: Dataflow, passes: Collection[Pass]) -> Abstraction:
     return Abstraction(
         flow, passes, builder.points, builder.nodes, builder.writer, builder.reads, pricing, problem
     )
+
+
+def renamed_node(name: str, tables: Mapping[str, str]) -> str:
+    """Return what a node is called once these tables have their new names. Glue is named after a table."""
+    glue = _GLUE_NAME.fullmatch(name)
+    return f"{glue[1]}{tables.get(glue[2], glue[2])}{glue[3]}" if glue else tables.get(name, name)
 
 
 def _priced(units: tuple[search.SearchUnit, ...], pricing: Pricing) -> search.SplitProblem:
