@@ -96,6 +96,8 @@ def test_the_flows_of_one_steered_shard_go_on_when_another_shard_is_lost(segment
     idle(cluster, 5)
     assert [source for source, packet in send_flows(range(16)).items() if packet.delivered] == others
     assert health_of(cluster.situation, cluster.deployment("a")).grade == "degraded"
+    shown = cluster.leader.state.current("a").routing.partial_routes
+    assert shown and {route.way for route in shown} == {other - 1}
     assert packet_counts(cluster.leader.state)["a"]["no_path"] >= 16 - len(others)
     idle(cluster, 20)
     assert all(packet.delivered for packet in send_flows(range(16)).values())

@@ -9,6 +9,6 @@
 **Fix.** A lost shard's legs are laid to another shard of its fork, and get no entries (`place/routes/lost_shards.py`). The fork's group for it has no hops, so only its packets wait or are dropped. Leases already passed over such a group.
 The pairs stay listed as stranded, with the shard named, so the planner is as eager to rebuild it as before. The deployment is `degraded`, and not `down`.
 
-**What it leaves.** Such routes are not listed in the status, since the planner would take the borrowed legs for real ones. Copies of packets count as excess meanwhile.
+The routes that are left are kept apart, as `partial_routes`, since a later routing would take a whole set's borrowed legs for real ones.
 
 **Test.** `test_the_flows_of_one_steered_shard…` in `tests/rollout/test_open_losses.py`.

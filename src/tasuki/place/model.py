@@ -454,6 +454,8 @@ class Routing:
     """By segment that has no arbiter, the switches that were too full to keep its cells."""
     awaited_standbys: tuple[str, ...] = ()
     """The nodes out of reach for which a register has no owner, since no other could be its standby."""
+    partial_routes: tuple[Route, ...] = ()
+    """While a steered shard is lost, the routes by way of the others. `routes` is then empty."""
     folds: Mapping[str, Folds] = field(default_factory=dict)
     """What `folded` has left out of the `entries`. Decoding puts it back at once, so this is empty."""
 

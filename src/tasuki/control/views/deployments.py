@@ -285,7 +285,7 @@ def routes(state: State, shown: Deployment) -> api.Routes:
         generation=current.number,
         detoured=now != home,
         ports=ports,
-        routes=tuple(map(api.Route.model_validate, current.routing.routes)),
+        routes=tuple(map(api.Route.model_validate, current.routing.routes or current.routing.partial_routes)),
     )
 
 

@@ -376,6 +376,7 @@ class _Draft:
                 if hosts.active
             },
             routes=() if self._lost_shards else routes,
+            partial_routes=tuple(filter(self._avoids_lost_shards, routes)) if self._lost_shards else (),
             load=self._load,
             spare_load=added(failures.spare_load, self._between_switches(self._cells_only_load)),
             stranded=(
@@ -408,6 +409,9 @@ class _Draft:
         found = self._replications if any(self._replications) else ()
         writes = tuple(each.writes if each else () for each in found)
         return SidePaths(writes, ways_back, tuple(each.witness if each else None for each in found))
+
+    def _avoids_lost_shards(self, route: Route) -> bool:
+        return not any(self._chain.forks.is_on(route.way, shard) for shard in self._lost_shards)
 
     def _missing_ways_back(self) -> Iterator[Reason]:
         for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):

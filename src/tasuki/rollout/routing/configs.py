@@ -299,7 +299,9 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         ingresses=attached.racks,
         copiers=generation.routing.copiers,
         allowances={
-            index: _allowance(chain, generation.routing.routes, index, node)
+            index: _allowance(
+                chain, generation.routing.routes or generation.routing.partial_routes, index, node
+            )
             for index in bindings
             if chain.segments[index].makes_copies
         },
