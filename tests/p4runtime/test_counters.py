@@ -13,7 +13,7 @@ from tasuki.rollout.counts import counters
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_one_switch import TO_HOST
 from tests.support.cluster import RACKS, running_rig
-from tests.support.p4runtime import IDS, INSERT, MODIFY, frame
+from tests.support.p4runtime import DELETE, IDS, INSERT, MODIFY, frame
 from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
@@ -167,3 +167,18 @@ def test_a_restore_keeps_later_counts_or_else_reports_them(stays_down, tmp_path,
     eventually(lambda: switch.rig.client.deployment(switch.name).serving)
     losses = switch.rig.client.counters(switch.name).losses
     assert losses if is_cleared else (seen(switch), losses) == (3, 0)
+
+
+def test_a_row_that_a_restore_brings_back_has_all_that_it_had_counted(stays_down, tmp_path):
+    def store(*arguments) -> None:
+        subprocess.run([sys.executable, "-m", "tasuki", "store", *arguments, "--state", tmp_path], check=True)
+
+    controller = count(switch := stays_down, 2)
+    store("backup", file := tmp_path / "backup")
+    switch.mark_of(frame(1))
+    assert controller.write((DELETE, TO_HOST)) == ["OK"]
+    store("restore", file, "--yes")
+    eventually(lambda: switch.rig.client.deployment(switch.name).serving)
+    arrays = switch.rig.client.counters(switch.name).arrays
+    hits = [cell.packets for name, cells in arrays.items() if name.endswith("host_hits") for cell in cells]
+    assert hits == [3]
