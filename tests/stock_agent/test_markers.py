@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from tasuki.emulator.datapath import Upcall, frames
+from tasuki.forwarding.packets import record
 from tasuki.stock_agent.datapath import StockDatapath
 from tasuki.stock_agent.loop import StockLoop
 from tests.support.interpreted_switch import interpreted_lab
@@ -25,9 +26,9 @@ def switch():
 
 
 @asynccontextmanager
-async def session_of(switch, fence_s=FENCE_S):
+async def session_of(switch, fence_s=FENCE_S, ports=None):
     loop, bell, (ours, neighbour) = StockLoop(48, switch, print), os.eventfd(0), socket.socketpair()
-    loop.ports = {LINK: 1}
+    loop.ports = {LINK: 1} if ports is None else ports
     ours.setblocking(False)
     datapath = StockDatapath(switch, loop, bell, fence_s)
     with ours, neighbour:
@@ -50,6 +51,21 @@ def test_a_session_ends_only_if_probes_keep_coming_without_their_markers(switch,
             return False
 
     assert asyncio.run(has_ended()) == goes_on
+
+
+def test_what_is_unread_is_not_sent_on_once_the_neighbour_has_fenced_the_agent(switch):
+    """Later packets have taken a backup by then, and may have met a register."""
+
+    async def upcalls_after(unread):
+        async with session_of(switch, ports={}) as (datapath, neighbour):
+            neighbour.sendall(unread)
+            datapath.poll()
+            return {kind for kind, _, _ in datapath.take_upcalls()}
+
+    packet = record(1, bytes(20) + frames.FENCED)
+    packets = frames.HEADER.pack(frames.PACKETS, len(packet)) + packet
+    assert asyncio.run(upcalls_after(packets)) == {Upcall.MOVED}
+    assert asyncio.run(upcalls_after(packets + frames.FENCED)) == {Upcall.ENDED}
 
 
 def test_an_unanswered_probe_is_repeated_ever_more_seldom(switch):

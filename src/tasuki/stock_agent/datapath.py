@@ -81,10 +81,21 @@ class _SocketSession:
     is_stopped: bool = False
     awaits_room: bool = False
     has_ended: bool = False
+    has_fenced_us: bool = False
 
     @property
     def is_full(self) -> bool:
         return len(self.unsent) >= _MOST_UNSENT_BYTES
+
+    @property
+    def ends_with_a_fence(self) -> bool:
+        """A tenant's packet may end with the same bytes, so the fence must begin where a frame would."""
+        if not self.unread.endswith(frames.FENCED):
+            return False
+        at, fence_at = 0, len(self.unread) - len(frames.FENCED)
+        while at < fence_at:
+            at += frames.HEADER.size + frames.HEADER.unpack_from(self.unread, at)[1]
+        return at == fence_at
 
     def has_seen(self, marker: int) -> bool:
         return self.last_marker is not None and (self.last_marker - marker) % _MARKERS < _NEAR
@@ -281,6 +292,9 @@ class StockDatapath(SwitchDatapath):
         session.unread += data
         session.read_bytes += len(data)
         session.has_ended |= not data
+        if session.ends_with_a_fence:  # Later packets have taken a backup, so what is unread would be late.
+            session.has_ended = session.has_fenced_us = True
+            session.unread.clear()
 
     def _send(self, session: _SocketSession) -> None:
         """A session that has died is found so when it is read."""
@@ -297,6 +311,8 @@ class StockDatapath(SwitchDatapath):
     def _serve(self, link: int, session: _SocketSession) -> bool:
         """Go as far as the session can. Say whether it waits for the machine to handle a message."""
         has_message, is_cabled = False, link in self._loop.ports
+        if session.has_fenced_us:
+            return False
         self._take_arrivals(link, session)
         while len(session.unread) >= frames.HEADER.size:
             kind, body = frames.split_frame(session.unread)
