@@ -8,14 +8,19 @@ earlier, which keeps a node's reports in order across takeovers.
 A node that one controller cannot reach may still be reachable from another. So the node is *offered* to each
 controller in turn, and goes to the first that reaches it. It is then offered to its home controller until the
 home controller reaches it again.
+
+An offer costs the node a handshake, and a second one if it changes hands. A machine that returns must spend
+its cores on its own controllers. So a *silent machine*, of which no node is in reach, has one node offered at
+a time. Its other nodes are offered only once they have stopped returning by themselves.
 """
 
 import itertools
 import math
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields
+from operator import attrgetter
 
 from tasuki.control.domain import messages
 from tasuki.control.domain.messages import FromLeader, PackedRoutes
@@ -28,6 +33,9 @@ _OFFER_EVERY_S = 0.5
 _OFFER_RARELY_S = 5.0
 _REMINDERS_AT_ONCE, _ROUNDS_OF_REMINDERS = 64, 12
 _NO_CONFIG = NodeConfig(boot="", revision=0)
+_all_but_the_routes = attrgetter(
+    *(each.name for each in fields(NodeConfig) if each.name not in ("revision", "routes", "commits"))
+)
 
 
 @dataclass(slots=True)
@@ -37,6 +45,15 @@ class _Offers:
     every_s: float
     is_silent: bool
     made: int = 0
+    last_s: float = -math.inf
+
+
+@dataclass(slots=True)
+class _SilentMachine:
+    """The fewest of its nodes that have been silent since all were, and when one was last offered or back."""
+
+    fewest_silent: int
+    turn: int = 0
     last_s: float = -math.inf
 
 
@@ -78,6 +95,9 @@ class Assignments:
         self._to_remind: dict[str, None] = {}
         self._assigned: dict[str, _Assignment] = {}
         self._offers: dict[str, _Offers] = {}
+        self._machines = fabric.machines
+        self._machine_sizes = Counter(fabric.machines.values())
+        self._silent_machines: dict[str, _SilentMachine] = {}
         self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
 
     # Controllers
@@ -161,7 +181,10 @@ class Assignments:
 
     def make_offers(self, now_s: float) -> None:
         """Offer nodes to other controllers, where an offer is due. Call this a few times a second."""
+        put_off = self._put_off_by_their_machines(now_s)
         for node, offers in self._offers.items():
+            if node in put_off:
+                continue
             assignment = self._assigned[node]
             wanted = self._heard_s.keys() if offers.is_silent else self._heard_s.keys() & {self._homes[node]}
             others = sorted(wanted - {assignment.controller})
@@ -169,6 +192,28 @@ class Assignments:
                 turn = zlib.crc32(node.encode()) + offers.made
                 self._send(others[turn % len(others)], messages.OfferNode(node, assignment.number))
                 offers.made, offers.last_s = offers.made + 1, now_s
+
+    def _put_off_by_their_machines(self, now_s: float) -> set[str]:
+        """Return the nodes of silent machines that have no turn now."""
+        silent, put_off = defaultdict[str, list[str]](list), set[str]()
+        for node, offers in self._offers.items():
+            if offers.is_silent and node in self._machines:
+                silent[self._machines[node]].append(node)
+        earlier, self._silent_machines = self._silent_machines, {}
+        for name, nodes in silent.items():
+            is_silent = len(nodes) == self._machine_sizes[name]
+            machine = earlier.get(name) or _SilentMachine(len(nodes))
+            is_due = now_s >= machine.last_s + _OFFER_EVERY_S
+            if is_silent and is_due:
+                machine = _SilentMachine(len(nodes), machine.turn + 1, now_s)
+                del nodes[machine.turn % len(nodes)]
+            elif len(nodes) < machine.fewest_silent:
+                machine.fewest_silent, machine.last_s = len(nodes), now_s
+            elif is_due:
+                continue
+            self._silent_machines[name] = machine
+            put_off.update(nodes)
+        return put_off
 
     def hand_over(self, node: str, assignment: int, controller: str) -> None:
         """Give a node to a controller that has reached it, unless the offer no longer stands."""
@@ -254,7 +299,7 @@ def _is_routine(sent: NodeConfig, config: NodeConfig, removed: Sequence[NodeRout
     Such a switch hears of a commit from its neighbours, as it spreads from the racks and the hosts. The room
     of closed routes is needed only by new routes, and the removal is then sent with them.
     """
-    if replace(config, revision=sent.revision, routes=sent.routes, commits=sent.commits) != sent:
+    if _all_but_the_routes(config) != _all_but_the_routes(sent):
         return False
     if any(each.generation not in sent.commits.get(each.deployment, ()) for each in removed):
         return False

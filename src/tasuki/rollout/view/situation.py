@@ -103,6 +103,10 @@ class Situation:
         in_reach: frozenset[str] = known[Situation.reprogramming]
         return in_reach - self.state.under_maintenance() if self.state.maintenance else in_reach
 
+    def claimed_for_loading(self) -> frozenset[str]:
+        """Return those of the `reprogramming` switches that are still being emptied."""
+        return self.reprogramming().intersection(self.switches_in(AdminState.DRAINING))
+
     def returning(self) -> frozenset[str]:
         """Return the switches that packets may wait for.
 
@@ -186,8 +190,12 @@ class Situation:
 
     def silent_endpoints(self) -> frozenset[str]:
         """Return the endpoints that are out of reach, and may come back with what they held."""
-        down = (name for name in self.observed.down if name in self.fabric.endpoints)
-        return frozenset(name for name in down if self.state.node(name).boot)
+        known = self.known_of_switches()
+        if Situation.silent_endpoints not in known:
+            down = self.observed.down.keys() & self.fabric.endpoints.keys()
+            known[Situation.silent_endpoints] = frozenset(name for name in down if self.state.node(name).boot)
+        silent: frozenset[str] = known[Situation.silent_endpoints]
+        return silent
 
     # Generations and releases
 
@@ -244,19 +252,6 @@ class Situation:
             known[release] = self._find_hosts(release)
         hosts: tuple[tuple[str, ...], ...] = known[release]
         return hosts
-
-    def inevitable_failures(self, release: Release) -> frozenset[str]:
-        """Label the failures that take all of a rack's switches but those under maintenance.
-
-        No other switch that returns could let routes outlast them.
-        """
-        maintained, labels = self.state.under_maintenance(), set[str]()
-        for port in release.chain.service.ports if maintained else ():
-            uplinks = self.fabric.neighbours.get(port.endpoint, ())
-            if not maintained.isdisjoint(uplinks):
-                left = set(uplinks) - maintained
-                labels.update(each.label for each in self.fabric.risk_groups_of(left) if left <= each.nodes)
-        return frozenset(labels)
 
     def known_of_switches(self) -> dict[object, Any]:
         """Give a cache that lasts until a switch comes, goes, or changes its admin state or pipeline."""
