@@ -675,3 +675,14 @@ def test_a_stop_with_a_lease_ends_by_itself_unless_the_operator_has_stopped_too(
     assert world.leader.state.stop
     world.wait(15)
     assert version_met(world, "a") == (None if None in leases else 1)
+
+
+def test_a_cluster_whose_nodes_have_yet_to_come_up_is_not_said_to_stay_stopped():
+    world = Scenario()
+    world.deploy("a", "x")
+    stop(world)
+    assert stopping.stays_stopped(world.situation)
+    for name in list(world.wiring.processes):
+        world.fail_node(name, "kill", 5)
+    world.until(lambda: not any(map(world.situation.up, world.fabric.neighbours)))
+    assert world.leader.state.stop and not stopping.stays_stopped(world.situation)

@@ -152,7 +152,7 @@ async def _serving(leader: Leader, deployment: Deployment) -> Build | None:
             return release.build
         if not state.deployments.get(deployment.id, deployment).is_interrupted:
             return None
-        if state.stop and not stopping.has_restarted(situation):
+        if stopping.stays_stopped(situation):
             raise ConflictError("The cluster is stopped. Registers can be read once it has started again.")
         await asyncio.sleep(_RETRY_AFTER_S)
     raise UnavailableError(f"The registers of {deployment.name} can be read once it has started again.")

@@ -324,6 +324,12 @@ def has_lapsed(situation: Situation) -> bool:
     return asked is not None and asked.lapses_s is not None and asked.lapses_s <= situation.now_s
 
 
+def stays_stopped(situation: Situation) -> bool:
+    """Say whether a stop is known to hold. With no node in reach, all may be starting again."""
+    has_a_node = any(map(situation.up, situation.observed.reports))
+    return situation.state.stop is not None and has_a_node and not has_restarted(situation)
+
+
 def has_restarted(situation: Situation) -> bool:
     """Say whether the cluster is stopped, some nodes are in reach, and each has booted since the stop."""
     asked, reports = situation.state.stop, situation.observed.reports
