@@ -260,4 +260,5 @@ async def test_root_leaves_a_store_to_the_owner_of_its_folder(tmp_path):
     async with open_store(f"sqlite:{tmp_path / 'store.db'}") as store:
         await restore(store, Backup(epoch=1, values={"key": b"value"}, blobs=[]))
         owners = {each.name: each.stat().st_uid for each in tmp_path.iterdir()}
-    assert owners == dict.fromkeys(("store.db", "store.db-mark", "store.db-shm", "store.db-wal"), NOBODY)
+    files = [f"{name}{end}" for name in ("store.db", "store.db-copy") for end in ("", "-shm", "-wal")]
+    assert owners == dict.fromkeys((*files, "store.db-mark"), NOBODY)

@@ -38,6 +38,19 @@ async def a_file_keeps_growing(disk: Path) -> None:
         assert {key: await store.get(key) for key in written} == written
 
 
+async def a_file_takes_whatever_comes_free(disk: Path) -> None:
+    """It is so quick that it gets all that the reserve lends. So here the store has none."""
+    mount(disk, "64m")
+    async with open_store(f"sqlite:{disk / 'store.db'}") as store:
+        head = await store.swap("head", None, b"first", StoreWrite({"first": b""}))
+        head = await store.swap("head", head, b"second", StoreWrite({"second": b""}))
+        for number in range(300):
+            fill(disk / "other")
+            puts = {f"key{number % 5}": os.urandom(200_000)} if number % 3 else {}
+            head = await store.swap("head", head, b"%d" % number, StoreWrite(puts))
+            await store.compact()
+
+
 async def registers_need_the_last_room(disk: Path) -> None:
     mount(disk, "16m")
     async with open_store(f"sqlite:{disk / 'store.db'}") as store:
@@ -45,7 +58,8 @@ async def registers_need_the_last_room(disk: Path) -> None:
         (disk / "rings").write_bytes(bytes(3 * RING_BYTES))
 
 
-CASES = {each.__name__: each for each in (a_file_keeps_growing, registers_need_the_last_room)}
+_CASES = (a_file_keeps_growing, a_file_takes_whatever_comes_free, registers_need_the_last_room)
+CASES = {each.__name__: each for each in _CASES}
 
 if __name__ == "__main__":
     asyncio.run(CASES[sys.argv[2]](Path(sys.argv[1])))

@@ -1,16 +1,17 @@
 """A process that has SQLite's file open notices when that is deleted, replaced or damaged."""
 
 import os
+import random
 import shutil
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext
 
 import pytest
 
 from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store import open_store
-from tasuki.store.backends.interface import StoreWrite
-from tests.support.known_issues import expect_once_mended, known_issue
+from tasuki.store.backends import sqlite_copy
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 
 
 @pytest.mark.parametrize("lost", ["store.db*", "store.db", "store.db-wal"])
@@ -72,12 +73,11 @@ def inspect(folder):
 
 @pytest.mark.parametrize("is_inspected", [False, True])
 @pytest.mark.parametrize("harm", ["flipped", "cut", "deleted"])
-@pytest.mark.parametrize("file", ["store.db-wal", "store.db-mark"])
+@pytest.mark.parametrize("file", ["store.db-wal", "store.db-copy-wal"])
 @pytest.mark.parametrize("earlier_writes", [1, 12])
 async def test_one_damaged_log_loses_no_commit(tmp_path, earlier_writes, file, harm, is_inspected):
     values = [*(os.urandom(200_000) for _ in range(earlier_writes)), b"precious", b"last"]
     crashed = await crash_after(tmp_path, *values)
-    assert (crashed / "store.db-mark").stat().st_size < 3 << 19
     harm_file(crashed / file, harm)
     if is_inspected:
         inspect(crashed)
@@ -90,7 +90,7 @@ async def test_one_damaged_log_loses_no_commit(tmp_path, earlier_writes, file, h
 async def test_two_damaged_logs_lose_no_commit_in_silence(tmp_path, harm, is_inspected):
     crashed = await crash_after(tmp_path, b"early", b"precious")
     harm_file(crashed / "store.db-wal", harm)
-    harm_file(crashed / "store.db-mark", "flipped")
+    harm_file(crashed / "store.db-copy-wal", "flipped")
     if is_inspected:
         inspect(crashed)
     url = f"sqlite:{crashed / 'store.db'}"
@@ -111,15 +111,18 @@ async def test_the_changes_of_one_store_are_not_made_in_another(tmp_path):
             await store.get("key1")
 
 
-async def test_a_damaged_key_does_not_pass_for_one_that_was_never_written(tmp_path):
+@pytest.mark.parametrize("has_a_copy", [True, False])
+async def test_a_damaged_key_does_not_pass_for_one_that_was_never_written(tmp_path, has_a_copy):
     await crash_after(tmp_path, b"early", b"precious")
     file = tmp_path / "running/store.db"
     content = file.read_bytes()
-    in_the_index = content.rindex(b"key1")
-    file.write_bytes(content[:in_the_index] + b"key3" + content[in_the_index + 4 :])
+    in_the_table = content.index(b"key1precious")
+    file.write_bytes(content[:in_the_table] + b"key3" + content[in_the_table + 4 :])
+    if not has_a_copy:
+        (tmp_path / "running/store.db-copy").unlink()
     async with open_store(f"sqlite:{file}") as store:
-        with pytest.raises(DamagedError, match="restore a backup"):
-            await store.get("key1")
+        with nullcontext() if has_a_copy else pytest.raises(DamagedError, match="restore a backup"):
+            assert await store.get("key1") == b"precious"
 
 
 async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit(tmp_path, monkeypatch):
@@ -141,15 +144,13 @@ async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit(tmp_path
         assert await store.get("second") == b"precious"
 
 
-@known_issue("The database's own file has the only copy of a change that has been checkpointed.")
 async def test_a_flipped_bit_in_the_databases_own_file_loses_no_commit(tmp_path):
     await crash_after(tmp_path, b"precious", *(os.urandom(400_000) for _ in range(4)))
     harm_file(tmp_path / "running/store.db", "flipped")
     async with open_store(f"sqlite:{tmp_path / 'running/store.db'}") as store:
-        expect_once_mended(await store.get("key0") == b"precious")
+        assert await store.get("key0") == b"precious"
 
 
-@known_issue("A checkpoint that a reader holds up copies only some pages, and only the log has the others.")
 async def test_a_damaged_log_loses_no_commit_while_another_program_reads(tmp_path):
     running, crashed = tmp_path / "running", tmp_path / "crashed"
     running.mkdir()
@@ -170,9 +171,66 @@ async def test_a_damaged_log_loses_no_commit_while_another_program_reads(tmp_pat
             await write(range(12, 20))
             shutil.copytree(running, crashed, ignore=shutil.ignore_patterns("*-shm"))
     harm_file(crashed / "store.db-wal", "deleted")
-    found = None
     async with open_store(f"sqlite:{crashed / 'store.db'}") as store:
-        with suppress(DamagedError):
-            found = {key: await store.get(key) for key in written}
-    assert found in (None, written)
-    expect_once_mended(found == written)
+        assert {key: await store.get(key) for key in written} == written
+
+
+@pytest.mark.parametrize("name", ["store.db", "store.db-copy", "store.db-mark"])
+@pytest.mark.parametrize("seed", range(8 * int(os.environ.get("TASUKI_FUZZ", "1"))))
+async def test_a_bit_that_flips_anywhere_in_one_file_loses_no_commit(tmp_path, name, seed):
+    draw = random.Random(seed)
+    values = [draw.randbytes(draw.choice([10, 10, 300, 5000])) for _ in range(10)]
+    await crash_after(tmp_path, *values)
+    content = bytearray((file := tmp_path / "running" / name).read_bytes())
+    content[draw.choice([at for at, byte in enumerate(content) if byte])] ^= 1 << draw.randrange(8)
+    file.write_bytes(content)
+    expected = {f"key{number}": value for number, value in enumerate(values)}
+    async with open_store(f"sqlite:{tmp_path / 'running/store.db'}") as store:
+        assert await store.scan(KeyRange.under("key")) == expected
+        assert await store.swap("head", b"9", b"next", StoreWrite({"more": b"1"})) == b"next"
+
+
+async def test_other_processes_follow_a_database_that_is_made_anew_under_them(tmp_path):
+    url = f"sqlite:{tmp_path / 'store.db'}"
+    async with open_store(url) as store:
+        await store.swap("head", None, b"1", StoreWrite({"key": b"precious"}))
+    harm_file(tmp_path / "store.db", "flipped")
+    async with open_store(url) as writer, open_store(url) as reader:
+        await writer.swap("head", b"1", b"2", StoreWrite({"second": b"2"}))
+        assert await reader.get("key") == b"precious"
+        with pytest.raises(UnavailableError, match="replaced"):
+            await writer.swap("head", b"2", b"3", StoreWrite({"third": b"3"}))
+        assert await writer.swap("head", b"2", b"3", StoreWrite({"third": b"3"})) == b"3"
+        assert [await reader.get(key) for key in ("second", "third")] == [b"2", b"3"]
+
+
+async def test_a_store_that_an_earlier_release_wrote_gets_its_copy_over_several_calls(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_copy, "_BROUGHT_UP_AT_ONCE_BYTES", 1000)
+    url, values = f"sqlite:{tmp_path / 'store.db'}", {f"key{n}": b"precious" * 100 for n in range(10)}
+    async with open_store(url) as store:
+        head = await store.swap("head", None, b"0", StoreWrite({"key0": b"early", "keyless": b"deleted"}))
+        with closing(sqlite3.connect(tmp_path / "store.db")) as earlier, earlier:
+            earlier.executemany("REPLACE INTO pairs VALUES (?, ?)", values.items())
+            earlier.execute("DELETE FROM pairs WHERE key = 'keyless'")
+            earlier.execute("REPLACE INTO changes VALUES (0, 2)")
+        for number in range(1, 20):
+            head = await store.swap(
+                "head", head, b"%d" % number, StoreWrite({"a": b""} if number == 1 else {})
+            )
+    harm_file(tmp_path / "store.db", "flipped")
+    async with open_store(url) as store:
+        assert await store.scan(KeyRange.under("key")) == values
+
+
+async def test_an_old_database_is_brought_up_unless_its_mark_is_deleted_too(tmp_path):
+    url, old = f"sqlite:{(file := tmp_path / 'store.db')}", tmp_path / "old"
+    async with open_store(url) as store:
+        await store.swap("head", None, b"1", StoreWrite({"key": b"old"}))
+    shutil.copy(file, old)
+    async with open_store(url) as store:
+        await store.swap("head", b"1", b"2", StoreWrite({"key": b"new"}))
+    for expected in (b"new", b"old", b"old"):
+        shutil.copy(old, file)
+        async with open_store(url) as store:
+            assert await store.get("key") == expected
+        (tmp_path / "store.db-mark").unlink(missing_ok=True)

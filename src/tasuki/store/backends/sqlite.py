@@ -1,8 +1,7 @@
-"""The store as one SQLite file, which the processes of one machine may share.
+"""The store as an SQLite database, which the processes of one machine may share.
 
-Whatever a transaction writes is first put in SQLite's write-ahead log, and so takes room twice. Hence no
-transaction here writes more than about a megabyte: a deletion does not overwrite the pages that it frees, and
-those go back to the disk a few at a time.
+`sqlite_copy.py` keeps a second database, so that damage to any one file loses nothing. `sqlite_mark.py` shows
+whether a database has lost changes.
 """
 
 import asyncio
@@ -11,85 +10,129 @@ import shutil
 import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+import structlog
+
 from tasuki.errors import DamagedError, UnavailableError
-from tasuki.store.backends import sqlite_mark
-from tasuki.store.backends.interface import MAX_WRITE_BYTES, KeyRange, StoreWrite, Usage
-from tasuki.store.backends.sqlite_mark import Change, ChangeId, Marked, SqliteMark
-from tasuki.store.backends.sqlite_reserve import SqliteReserve, size_of
-from tasuki.system.private_files import create_for_folders_owner
+from tasuki.store.backends.interface import KeyRange, StoreWrite, Usage
+from tasuki.store.backends.sqlite_copy import SqliteCopy
+from tasuki.store.backends.sqlite_file import (
+    FAILURES,
+    LOG_BYTES,
+    ChangeId,
+    DamagedFileError,
+    DamagedValueError,
+    SqliteFile,
+    identity,
+    lacks_room,
+    shows_damage,
+    size_of,
+)
+from tasuki.store.backends.sqlite_mark import SqliteMark
+from tasuki.store.backends.sqlite_reserve import LEFT_TO_OTHERS_BYTES, OPENING_BYTES, SqliteReserve
 
 T = TypeVar("T")
 
-_LOCK_TIMEOUT_S = 1.0
-_PASSING_ERRORS = tuple(
-    f"SQLITE_{name}" for name in ("BUSY", "LOCKED", "IOERR", "FULL", "CANTOPEN", "READONLY", "PROTOCOL")
-)
-_FULL_DISK_ERRORS = ("SQLITE_FULL", "SQLITE_IOERR_WRITE", "SQLITE_IOERR_SHMSIZE")
-_VACUUMED_AT_ONCE_PAGES = 128
-_LOGS_BYTES = (4 << 20) + sqlite_mark.MOST_BYTES + 2 * MAX_WRITE_BYTES
-"""The most that the log and the mark take. SQLite begins its log again after a thousand pages."""
-_SET_UP = """
-    PRAGMA secure_delete = FAST;
-    PRAGMA auto_vacuum = INCREMENTAL;
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    PRAGMA journal_size_limit = 8388608;
-    CREATE TABLE IF NOT EXISTS pairs (key TEXT PRIMARY KEY, value BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS changes (id INTEGER PRIMARY KEY, count INTEGER NOT NULL);
-"""
+_SHORT_DISK_BYTES = 1 << 30
+"""With less free room than this, another file could take it all between two heartbeats."""
+
+log = structlog.get_logger()
+
+
+class BehindItsMarkError(DamagedFileError):
+    """The database lacks changes that were acknowledged. Its last has this `number`."""
+
+    def __init__(self, number: int) -> None:
+        super().__init__("it lacks changes that were acknowledged")
+        self.number = number
 
 
 class SqliteStore:
-    """One thread owns the connection, so that no fsync holds up the event loop."""
+    """One thread owns the connections, so that no fsync holds up the event loop."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._log = Path(f"{path}-wal")
-        self._mark = SqliteMark(path)
-        self._reserve = SqliteReserve(path)
+        self._copy, self._mark, self._reserve = SqliteCopy(path), SqliteMark(path), SqliteReserve(path)
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
-        self._connection: sqlite3.Connection | None = None
-        self._files: list[tuple[int, int] | None] = []
+        self._file: SqliteFile | None = None
+        self._opened: tuple[int, int] | None = None  # The identity of the file that was last opened.
+        self._was_open = False
 
     async def get(self, key: str) -> bytes | None:
-        return await self._run(lambda database: _get(database, key))
+        return await self._run(lambda file: file.get(key))
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
-        value = "x''" if keys_only else "value"
-        query = f"SELECT key, {value} FROM pairs WHERE key >= ? AND key < ? ORDER BY key"
-        return await self._run(lambda database: dict(database.execute(query, (keys.start, keys.end))))
+        if keys_only:
+            return dict.fromkeys(await self._run(lambda file: file.keys((keys.start, keys.end))), b"")
+        return await self.scan_several([keys])
 
     async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
-        query = "SELECT key, value FROM pairs WHERE " + " OR ".join(["key >= ? AND key < ?"] * len(ranges))
-        bounds = [bound for keys in ranges for bound in (keys.start, keys.end)]
-        return await self._run(lambda database: dict(database.execute(query, bounds)))
+        return await self._run(lambda file: file.scan([(keys.start, keys.end) for keys in ranges]))
 
     async def swap(self, key: str, old: bytes | None, new: bytes, write: StoreWrite) -> bytes | None:
         deletes, puts = [(keys.start, keys.end) for keys in write.deletes], [(key, new), *write.puts.items()]
-        is_marked = bool(write.puts or write.deletes)  # A lost heartbeat is no loss.
+        is_a_change = bool(write.puts or write.deletes)  # A lost heartbeat is no loss.
 
-        def transaction(database: sqlite3.Connection) -> bytes | None:
-            checkpointed = self._checkpoint_if_due(database) if is_marked else None
-            with database:
-                database.execute("BEGIN IMMEDIATE")
-                if (found := _get(database, key)) != old:
-                    return found
-                if not is_marked:
-                    database.execute("REPLACE INTO pairs VALUES (?, ?)", (key, new))
-                    return new
-                if (last := _last_change(database)) == checkpointed:
-                    self._mark.drop_changes(up_to=last)
-                change = Change(ChangeId(secrets.randbits(63), last.number + 1), last, deletes, puts)
-                _apply(database, change)
-            if self._identify_files() == self._files:
-                self._mark.add(change)
-            return new
+        def make(change: ChangeId, file: SqliteFile) -> None:
+            file.write(puts, deletes)
+            if is_a_change:
+                file.set_last_change(change)
+
+        def transaction(file: SqliteFile) -> bytes | None:
+            marked = self._mark.read() or 0
+            with file.transaction():
+                if (last := file.last_change).number < marked:
+                    raise BehindItsMarkError(last.number)
+                change = ChangeId(secrets.randbits(63), last.number + 1)
+                if is_made := (found := file.get(key)) == old:
+                    make(change, file)
+            if is_made and is_a_change:
+                self._copy_and_mark(file, change.number, last, partial(make, change))
+            elif (is_a_change and found == new) or (is_made and self._copy.is_behind):
+                self._copy_and_mark(file, last.number, None, partial(make, change))
+            if is_made:
+                self._take_room(file)
+            return new if is_made else found
 
         return await self._run(transaction)
+
+    def _copy_and_mark(
+        self, file: SqliteFile, number: int, after: ChangeId | None, make: Callable[[SqliteFile], None]
+    ) -> None:
+        """A copy that fails does not undo a commit. But one that is locked may be replacing the database."""
+        was_behind = self._copy.is_behind
+        try:
+            self._copy.follow(file, after, make)
+        except FAILURES as error:
+            if getattr(error, "sqlite_errorname", "").startswith("SQLITE_BUSY"):
+                raise
+            if not was_behind:
+                log.warning("the store's copy lacks the latest changes", error=str(error))
+        file.require_in_place()
+        self._mark.write(number, syncs=self._copy.is_behind)
+
+    def _take_room(self, file: SqliteFile) -> None:
+        if LEFT_TO_OTHERS_BYTES < shutil.disk_usage(self._path.parent).free < _SHORT_DISK_BYTES:
+            self._on_both(file, SqliteFile.take_room, passing_over=FAILURES)
+
+    def _on_both(
+        self,
+        file: SqliteFile,
+        work: Callable[[SqliteFile], T],
+        passing_over: tuple[type[Exception], ...] = (),
+    ) -> list[T]:
+        """Return the outcomes of work on the database and on its copy. A copy that fails is passed over."""
+        outcomes = []
+        with suppress(*passing_over):
+            outcomes.append(work(file))
+        if self._copy.path.exists():
+            with suppress(*FAILURES), self._copy.opened() as copy:
+                outcomes.append(work(copy))
+        return outcomes
 
     async def silent_members(self, timeout_s: float) -> list[str]:
         return []
@@ -98,26 +141,25 @@ class SqliteStore:
         """Do nothing, since SQLite's count of pages includes every commit."""
 
     async def usage(self) -> Usage:
-        """Measure the store's use. Its limit is the room on its disk."""
+        """Measure the store's use. Its limit is half the room on its disk, since the copy takes as much."""
 
-        def measure(database: sqlite3.Connection) -> Usage:
-            query = "SELECT * FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
-            pages, free_pages, page_bytes = database.execute(query).fetchone()
-            free_bytes = shutil.disk_usage(self._path.parent).free
-            logs_bytes = min(_LOGS_BYTES, size_of(self._log) + size_of(self._mark.file))
-            capacity_bytes = pages * page_bytes + free_bytes + logs_bytes + size_of(self._reserve.file)
-            return Usage((pages - free_pages) * page_bytes, capacity_bytes, overhead_bytes=_LOGS_BYTES)
+        def sizes(file: SqliteFile) -> tuple[int, int]:
+            used_bytes, all_bytes = file.sizes()
+            return used_bytes, all_bytes + min(LOG_BYTES, size_of(file.log))
+
+        def measure(file: SqliteFile) -> Usage:
+            both = self._on_both(file, sizes)
+            spare_bytes = shutil.disk_usage(self._path.parent).free + size_of(self._reserve.file)
+            own_bytes = both[0][1]
+            # A copy that has no room to be made must not take any from the database.
+            capacity_bytes = max(own_bytes, (sum(size for _, size in both) + spare_bytes) // 2)
+            return Usage(both[0][0], capacity_bytes, overhead_bytes=LOG_BYTES)
 
         return await self._run(measure)
 
     async def compact(self) -> None:
         """Other calls go in between."""
-
-        def vacuum_some(database: sqlite3.Connection) -> bool:
-            database.executescript(f"PRAGMA incremental_vacuum({_VACUUMED_AT_ONCE_PAGES})")
-            return bool(database.execute("PRAGMA freelist_count").fetchone()[0])
-
-        while await self._run(vacuum_some):
+        while any(await self._run(lambda file: self._on_both(file, SqliteFile.vacuum_some))):
             pass
         await self._run(lambda _: self._reserve.take_what_is_spare())
 
@@ -126,116 +168,80 @@ class SqliteStore:
         await asyncio.wrap_future(self._thread.submit(self._disconnect))
         self._thread.shutdown()
 
-    def _checkpoint_if_due(self, database: sqlite3.Connection) -> ChangeId | None:
-        """Copy the log into the database's own file, for the mark's sake. Return the last change there."""
-        if self._mark.can_go_on_from(last := _last_change(database)):
-            return None
-        is_busy, frames, copied = database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
-        return last if not is_busy and copied == frames else None
-
-    async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
+    async def _run(self, work: Callable[[SqliteFile], T]) -> T:
         return await asyncio.wrap_future(self._thread.submit(self._run_in_thread, work))
 
-    def _run_in_thread(self, work: Callable[[sqlite3.Connection], T]) -> T:
+    def _run_in_thread(self, work: Callable[[SqliteFile], T]) -> T:
         try:
-            if self._connection is None:
-                with self._reserve.lent():
-                    self._connection = self._connect()
-            outcome = self._with_room(self._connection, work)
-            # SQLite goes on writing to a file that has been deleted, where no later process would look.
-            if self._identify_files() != self._files:
-                raise FileNotFoundError("its files have been deleted or replaced")
-            return outcome
+            for _ in range(2):  # The copy may turn out to lack changes too.
+                try:
+                    return self._on_the_database(work)
+                except FAILURES as error:
+                    if not shows_damage(error):
+                        raise
+                    self._mend(error)
+            return self._on_the_database(work)
         except DamagedError:
             self._disconnect()
             raise
-        except (sqlite3.Error, OSError) as error:
-            self._disconnect()
+        except FAILURES as error:
+            if not lacks_room(error):  # To close it would give the room of its log away.
+                self._disconnect()
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
 
-    def _with_room(self, database: sqlite3.Connection, work: Callable[[sqlite3.Connection], T]) -> T:
-        """Repeat work that a full disk has rolled back: after a checkpoint, and then with the reserve too.
+    def _on_the_database(self, work: Callable[[SqliteFile], T]) -> T:
+        if self._file is None:
+            with self._reserve.lent(OPENING_BYTES):
+                self._file = self._connect()
+        file = self._file
+        try:
+            outcome = file.with_room(partial(work, file))
+        except sqlite3.OperationalError as error:
+            if not lacks_room(error):
+                raise
+            with self._reserve.lent():
+                outcome = file.with_room(partial(work, file))
+        file.require_in_place()
+        return outcome
 
-        After a checkpoint the log is written in place, which is all that a heartbeat needs.
-        """
-
-        def after_a_checkpoint() -> T:
-            database.execute("PRAGMA wal_checkpoint(PASSIVE)")
-            return work(database)
-
-        for attempt in (partial(work, database), after_a_checkpoint):
-            try:
-                return attempt()
-            except sqlite3.OperationalError as error:
-                if error.sqlite_errorname not in _FULL_DISK_ERRORS:
-                    raise
-        with self._reserve.lent():
-            return after_a_checkpoint()
-
-    def _connect(self) -> sqlite3.Connection:
+    def _connect(self) -> SqliteFile:
         """Open the database. A database that has vanished is not created anew: only a restore may do that."""
-        url = f"{self._path.absolute().as_uri()}?mode={'rw' if self._files else 'rwc'}"
-        marked = self._mark.read_before_opening()
-        if not self._files:
-            create_for_folders_owner(self._path)
-        self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)
-        if not self._files:
-            _require_integrity(self._connection, self._path)
-        self._connection.executescript(_SET_UP)
-        self._mark.require(marked=marked.number, found=_catch_up(self._connection, marked))
-        self._files = self._identify_files()
-        return self._connection
+        self._mark.end_with_its_database()
+        self._mark.require_no_loss()
+        self._opened = identity(self._path)
+        if (marked := self._mark.read()) is None:  # The operator has put this database here.
+            self._copy.discard()
+        least_number = max(marked or 0, self._copy.last_number())
+        file = self._file = SqliteFile(self._path, is_first_opening=not self._was_open)
+        self._opened = self._opened or identity(self._path)
+        if (number := file.last_change.number) < least_number:
+            raise BehindItsMarkError(number)
+        self._was_open = True
+        return file
 
-    def _identify_files(self) -> list[tuple[int, int] | None]:
-        return [_identity(self._path), _identity(self._log)]
+    def _mend(self, error: Exception) -> None:
+        """Make the database anew from its copy. Failing that, raise, unless only a value is damaged."""
+        least_number = error.number + 1 if isinstance(error, BehindItsMarkError) else self._mark.read() or 0
+        try:
+            is_mended = self._copy.replace_the_first(self._opened, least_number)
+        except FAILURES as failure:
+            if not shows_damage(failure):
+                raise
+            is_mended = False
+        if is_mended or identity(self._path) != self._opened:
+            self._disconnect()
+        elif self._file and isinstance(error, DamagedValueError):
+            self._file.checks_values = False  # Its reader will find the damage, and may repair it.
+        elif isinstance(error, BehindItsMarkError):
+            self._mark.note_loss()
+            self._mark.require_no_loss()
+        elif self._was_open:
+            raise error
+        else:
+            raise DamagedError(f"{self._path} is damaged: {error}. Move it away, and restore a backup.")
 
     def _disconnect(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
-
-
-def _identity(path: Path) -> tuple[int, int] | None:
-    try:
-        status = path.stat()
-    except FileNotFoundError:
-        return None
-    return status.st_dev, status.st_ino
-
-
-def _require_integrity(database: sqlite3.Connection, path: Path) -> None:
-    """Values have checksums of their own. But a damaged key or page would make a value seem never written."""
-    try:
-        verdict = database.execute("PRAGMA integrity_check(1)").fetchone()[0]
-    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-        if getattr(error, "sqlite_errorname", "").startswith(_PASSING_ERRORS):
-            raise
-        verdict = str(error)
-    if verdict != "ok":
-        raise DamagedError(f"{path} is damaged: {verdict}. Move it away, and restore a backup.")
-
-
-def _catch_up(database: sqlite3.Connection, marked: Marked) -> int:
-    """Make the marked changes that a database has lost. Return the number of its last change."""
-    while (last := _last_change(database)) in marked.changes:
-        with database:
-            database.execute("BEGIN IMMEDIATE")
-            if _last_change(database) == last:
-                _apply(database, marked.changes[last])
-    return last.number
-
-
-def _apply(database: sqlite3.Connection, change: Change) -> None:
-    database.executemany("DELETE FROM pairs WHERE key >= ? AND key < ?", change.deletes)
-    database.executemany("REPLACE INTO pairs VALUES (?, ?)", change.puts)
-    database.execute("DELETE FROM changes")
-    database.execute("INSERT INTO changes VALUES (?, ?)", change.id)
-
-
-def _last_change(database: sqlite3.Connection) -> ChangeId:
-    return ChangeId(*database.execute("SELECT id, count FROM changes").fetchone() or (0, 0))
-
-
-def _get(database: sqlite3.Connection, key: str) -> bytes | None:
-    row = database.execute("SELECT value FROM pairs WHERE key = ?", (key,)).fetchone()
-    return bytes(row[0]) if row else None
+        self._copy.close()
+        if self._file is not None:
+            self._file.close()
+            self._file = None
