@@ -18,7 +18,7 @@ from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.retries import CutShort, SearchLog
 from tasuki.rollout.admitting.submissions import Proposal, Submission
-from tasuki.rollout.intent import tenancy
+from tasuki.rollout.intent import comebacks, tenancy
 from tasuki.rollout.intent.fairness import quota_of
 from tasuki.rollout.model.deployment_records import Receipt
 from tasuki.rollout.model.inheritance import (
@@ -31,6 +31,9 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import ForJob, MergeJob, Outcome, Prepared, Procedure, until
 from tasuki.rollout.view.situation import Situation, in_words
+
+_WAIT_FOR_DATA_S = 10.0
+"""An undo waits for its turn behind an edit, so the edit then gives its turn up."""
 
 
 class _Basis(NamedTuple):
@@ -95,6 +98,7 @@ class Admission:
         if submission.base_version not in (None, present):
             raise ConflictError(f"{name} is at version {present}, not {submission.base_version}.")
         self._check_quota(submission)
+        yield from self._let_data_come_back(submission, basis)
 
         # Merge its entries with the present ones, and run its tests.
         merged = yield from self._merge(submission, basis)
@@ -246,6 +250,28 @@ class Admission:
             coming = {name for name, tenant in self._tenants_by_name.items() if tenant == caller.tenant}
             others = coming - {submission.name}
             tenancy.check_quota(self._now().state, caller.tenant, caller.rights, submission.name, others)
+
+    def _let_data_come_back(self, submission: Submission, basis: _Basis) -> Procedure[None]:
+        """Wait until an undo or a restore serves, since a version that is overtaken has changed nothing.
+
+        Only another undo or restore may call it off.
+        """
+        if submission.restores or submission.comeback or submission.amends:
+            return
+
+        def awaited() -> int | None:
+            state = self._now().state
+            return comebacks.on_its_way_back(state, submission.own_deployment(state))
+
+        deadline_s = self._now().now_s + _WAIT_FOR_DATA_S
+        yield from until(lambda: not awaited() or self._now().now_s > deadline_s)
+        if number := awaited():
+            raise UnavailableError(
+                f"Version {number} of {submission.name} brings data back, and has yet to serve. "
+                "Try again shortly. To go on without that data, pause the rollout first."
+            )
+        if _Basis.of(self._now().state, submission) != basis:
+            raise InheritanceChangedError(f"The rollout of {submission.name} went on during this edit.")
 
     def _check_ports(self, edit: intent.Edit, submission: Submission) -> Procedure[None]:
         """Wait for a rack that is moving, and for a VNI that a deleted deployment is releasing."""

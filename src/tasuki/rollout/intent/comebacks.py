@@ -25,6 +25,23 @@ def release_to_keep(state: State, deployment: Deployment) -> Release:
     return serving if serving and deployment.paused else state.target(deployment)
 
 
+def on_its_way_back(state: State, deployment: Deployment | None) -> int | None:
+    """Return the number of a version that brings data back, and would lose it if it were overtaken now.
+
+    A version that a pause or a stop holds back does not count, since somebody has chosen to hold it.
+    """
+    if deployment is None or deployment.target in (None, deployment.serving):
+        return None
+    if deployment.paused or deployment.run_state.is_stopping:
+        return None
+    serving = state.release(deployment.serving)
+    for number in range(deployment.version, serving.version if serving else 0, -1):
+        version = state.versions.get(version_key(deployment.id, number))
+        if version is None or version.brings_back or not version.amends:
+            return number if version and version.brings_back else None
+    return None
+
+
 def remains_of(state: State, deployment: Deployment, log: str) -> Remains | None:
     """Return None if the version's record is gone. Tasuki 0.3.0 forgot even one that still served."""
     release = release_to_keep(state, deployment)

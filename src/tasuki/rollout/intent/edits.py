@@ -200,6 +200,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
         amends=bool(edit.inheritance and edit.inheritance.amends),
+        brings_back=bool(edit.comeback or edit.entries.restored_rows),
         own_rows=edit.entries.own_rows,
         ranks=edit.entries.ranks,
         held_files=edit.entries.held_files,

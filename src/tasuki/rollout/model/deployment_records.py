@@ -74,6 +74,8 @@ class Version:
     """As in its `Build`, for an undo to go back to."""
     amends: bool = False
     """Whether it only adds a controller's settings to the version before it."""
+    brings_back: bool = False
+    """Whether it is an undelete, a restore from a backup, or an undo that has brought rows back."""
     own_rows: str = ""
     ranks: str = ""
     written_sets: Mapping[str, int] = field(default_factory=dict)

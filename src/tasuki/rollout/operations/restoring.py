@@ -276,8 +276,12 @@ def _keep_queues(state: State, latest: State | None) -> None:
 
 
 def _keep_losses(state: State, latest: State) -> None:
-    for name in sorted(state.deployments.keys() & latest.deployments.keys()):
-        ours, theirs = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
+    """Let no count of losses fall. An undeleted deployment has a new id, and has taken its counts along."""
+    for name, deployment in sorted(state.deployments.items()):
+        later = latest.deployments.get(name) or latest.named(deployment.name)
+        if later is None or later.tenant != deployment.tenant:
+            continue
+        ours, theirs = state.totals.get(name, Totals()), latest.totals.get(later.id, Totals())
         state.totals[name] = replace(
             ours,
             register_losses=max(ours.register_losses, theirs.register_losses),
