@@ -1,5 +1,7 @@
 # A second copy of SQLite's log
 
+Superseded by [a second SQLite database](a-second-sqlite-database.md).
+
 **The problem.** After a crash, one flipped bit in `store.db-wal` took every later commit. Tasuki said so, but the writes were gone.
 
 | option | outcome |

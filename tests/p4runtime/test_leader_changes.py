@@ -185,7 +185,7 @@ def test_a_store_that_lacks_only_a_write_freezes_the_leader(tmp_path):
         leader = client.cluster().leader
         cluster.stop(leader)
         copy_store(tmp_path / "old.db", tmp_path / "store.db")
-        (tmp_path / "store.db-mark").unlink()  # As if the whole disk went back. The mark has the write too.
+        (tmp_path / "store.db-mark").unlink()  # As if the whole disk went back. The copy has the write too.
         cluster.start(leader)
         with rig.http() as http:
             answer = http.post("/v1/deployments/switch/entries", json={"insert": [route(2, 22)]})

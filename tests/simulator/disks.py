@@ -26,6 +26,11 @@ class Disk:
     def holds_up(self, position: int, /) -> bool:
         return self.is_slow and not self.is_failing and position > self._open_up_to
 
+    @property
+    def is_passed_over(self) -> bool:
+        """Whether writes are shown without waiting for it."""
+        return self.is_failing or not self.is_slow or self._open_up_to == math.inf
+
     def note_stall(self) -> None:
         self._open_up_to = math.inf
 

@@ -1,8 +1,8 @@
 """A world of `registers.py` in which nodes keep their disks.
 
 A killed process is no death to the judge, so no number of them, all at one instant included, may cost a shown
-write, even of a register with one copy. A loss of power may, if that is reported. Restores of the present
-version come amid the failures, and may cost none either.
+write, even of a register with one copy. Nor may a loss of power, unless the disk had stalled and that is
+reported. Restores of the present version come amid the failures, and may cost none either.
 """
 
 from collections.abc import Callable
@@ -60,11 +60,12 @@ class OutageWorld(RegisterWorld):
         process, histories = self.wiring.processes[name], self.promises.histories
         disk, loses_power = process.disk, self._loses_power and self.rng.random() < 0.8
         super().kill(name)
-        if loses_power:
-            disk = disk.cut_at(self.rng.randint(disk.synced, len(disk.records)))
+        if loses_power and disk.is_passed_over:
             histories.deaths[-1].has_lost_power = True
         else:
             histories.deaths[-1].held.clear()
+        if loses_power:
+            disk = disk.cut_at(self.rng.randint(disk.synced, len(disk.records)))
         self.wiring.disks[name] = disk
 
     def _give_up_holders(self) -> None:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tasuki.emulator.node.register_log.files import RING_BYTES
 from tasuki.store import open_store
-from tasuki.store.backends.interface import StoreWrite
+from tasuki.store.backends.interface import KeyRange, StoreWrite
 
 
 def mount(disk: Path, size: str) -> None:
@@ -51,6 +51,23 @@ async def a_file_takes_whatever_comes_free(disk: Path) -> None:
             await store.compact()
 
 
+async def the_store_needs_the_copys_room(disk: Path) -> None:
+    mount(disk, "40m")
+    url, keys = f"sqlite:{disk / 'store.db'}", [f"key{number}" for number in range(64)]
+    async with open_store(url) as store, open_store(url) as follower:
+        head = None
+        for key in keys:
+            head = await store.swap("head", head, key.encode(), StoreWrite({key: os.urandom(500_000)}))
+            assert await follower.get("head") == head
+        assert not (disk / "store.db-copy").exists()
+        head = await store.swap("head", head, b"emptied", StoreWrite(deletes=[KeyRange.under("key")]))
+        await store.compact()
+        await store.swap("head", head, b"last", StoreWrite({"last": b"precious"}))
+    (disk / "store.db").write_bytes(b"damaged" * 1000)
+    async with open_store(url) as store:
+        assert await store.get("last") == b"precious"
+
+
 async def registers_need_the_last_room(disk: Path) -> None:
     mount(disk, "16m")
     async with open_store(f"sqlite:{disk / 'store.db'}") as store:
@@ -58,7 +75,12 @@ async def registers_need_the_last_room(disk: Path) -> None:
         (disk / "rings").write_bytes(bytes(3 * RING_BYTES))
 
 
-_CASES = (a_file_keeps_growing, a_file_takes_whatever_comes_free, registers_need_the_last_room)
+_CASES = (
+    a_file_keeps_growing,
+    a_file_takes_whatever_comes_free,
+    the_store_needs_the_copys_room,
+    registers_need_the_last_room,
+)
 CASES = {each.__name__: each for each in _CASES}
 
 if __name__ == "__main__":

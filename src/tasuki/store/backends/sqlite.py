@@ -84,24 +84,27 @@ class SqliteStore:
 
         def transaction(file: SqliteFile) -> bytes | None:
             marked = self._mark.read() or 0
+            if is_a_change:
+                self._copy.give_way(file)
             with file.transaction():
                 if (last := file.last_change).number < marked:
                     raise BehindItsMarkError(last.number)
                 change = ChangeId(secrets.randbits(63), last.number + 1)
                 if is_made := (found := file.get(key)) == old:
                     make(change, file)
-            if is_made and is_a_change:
-                self._copy_and_mark(file, change.number, last, partial(make, change))
-            elif (is_a_change and found == new) or (is_made and self._copy.is_behind):
-                self._copy_and_mark(file, last.number, None, partial(make, change))
+            if is_a_change and (is_made or found == new):  # An earlier try may have got no further.
+                self._copy_change(file, last if is_made else None, partial(make, change))
+                self._mark.write(change.number if is_made else last.number, syncs=self._copy.is_behind)
+            elif is_made and self._copy.is_behind:
+                self._copy_change(file, None, partial(make, change))
             if is_made:
                 self._take_room(file)
             return new if is_made else found
 
         return await self._run(transaction)
 
-    def _copy_and_mark(
-        self, file: SqliteFile, number: int, after: ChangeId | None, make: Callable[[SqliteFile], None]
+    def _copy_change(
+        self, file: SqliteFile, after: ChangeId | None, make: Callable[[SqliteFile], None]
     ) -> None:
         """A copy that fails does not undo a commit. But one that is locked may be replacing the database."""
         was_behind = self._copy.is_behind
@@ -113,7 +116,6 @@ class SqliteStore:
             if not was_behind:
                 log.warning("the store's copy lacks the latest changes", error=str(error))
         file.require_in_place()
-        self._mark.write(number, syncs=self._copy.is_behind)
 
     def _take_room(self, file: SqliteFile) -> None:
         if LEFT_TO_OTHERS_BYTES < shutil.disk_usage(self._path.parent).free < _SHORT_DISK_BYTES:
@@ -141,7 +143,7 @@ class SqliteStore:
         """Do nothing, since SQLite's count of pages includes every commit."""
 
     async def usage(self) -> Usage:
-        """Measure the store's use. Its limit is half the room on its disk, since the copy takes as much."""
+        """Measure the store's use. Its limit is the room on its disk, the copy's included."""
 
         def sizes(file: SqliteFile) -> tuple[int, int]:
             used_bytes, all_bytes = file.sizes()
@@ -150,10 +152,8 @@ class SqliteStore:
         def measure(file: SqliteFile) -> Usage:
             both = self._on_both(file, sizes)
             spare_bytes = shutil.disk_usage(self._path.parent).free + size_of(self._reserve.file)
-            own_bytes = both[0][1]
-            # A copy that has no room to be made must not take any from the database.
-            capacity_bytes = max(own_bytes, (sum(size for _, size in both) + spare_bytes) // 2)
-            return Usage(both[0][0], capacity_bytes, overhead_bytes=LOG_BYTES)
+            capacity_bytes = sum(size for _, size in both) + spare_bytes
+            return Usage(both[0][0], capacity_bytes, overhead_bytes=2 * LOG_BYTES)
 
         return await self._run(measure)
 
@@ -194,6 +194,7 @@ class SqliteStore:
             with self._reserve.lent(OPENING_BYTES):
                 self._file = self._connect()
         file = self._file
+        self._copy.let_go_if_deleted()
         try:
             outcome = file.with_room(partial(work, file))
         except sqlite3.OperationalError as error:

@@ -5,6 +5,8 @@
 So the copy never has a change that was not made. A process that dies in between leaves it behind, as does a
 full disk, and the next writer brings it up by comparing checksums. The mark shows whether a
 database that was made from it lacks changes.
+
+The copy takes only room that is spare. It is deleted when the first database needs that, and made anew later.
 """
 
 import os
@@ -17,7 +19,16 @@ import structlog
 
 from tasuki.store.backends import sqlite_file
 from tasuki.store.backends.interface import MAX_WRITE_BYTES
-from tasuki.store.backends.sqlite_file import FAILURES, UNFINISHED, ChangeId, SqliteFile, identity
+from tasuki.store.backends.sqlite_file import (
+    FAILURES,
+    LOG_BYTES,
+    UNFINISHED,
+    ChangeId,
+    SqliteFile,
+    identity,
+    size_of,
+)
+from tasuki.store.backends.sqlite_reserve import LEFT_TO_OTHERS_BYTES
 from tasuki.system.private_files import sync_folder
 
 _BROUGHT_UP_AT_ONCE_BYTES = 8 << 20
@@ -42,6 +53,19 @@ class SqliteCopy:
     def discard(self) -> None:
         self.close()
         sqlite_file.remove(self.path)
+
+    def let_go_if_deleted(self) -> None:
+        """A deleted file keeps its room for as long as any process has it open."""
+        if self._file and not self._file.is_in_place:
+            self.close()
+
+    def give_way(self, first: SqliteFile) -> None:
+        """Delete the copy if the first database is about to grow, and the disk is nearly full."""
+        if _free_bytes(first) < min(LEFT_TO_OTHERS_BYTES, size_of(self.path)):
+            used_bytes, all_bytes = first.sizes()
+            if all_bytes - used_bytes < 2 * MAX_WRITE_BYTES:
+                log.warning("the disk is too full for a second copy of the store")
+                self.discard()
 
     @contextmanager
     def opened(self) -> Iterator[SqliteFile]:
@@ -87,6 +111,8 @@ class SqliteCopy:
                 return True
 
         self.is_behind = True
+        if not _has_room(first, size_of(self.path) + size_of(Path(f"{self.path}-wal"))):
+            return
         with self.opened() as copy:
             self.is_behind = not copy.with_room(lambda: transaction(copy))
 
@@ -116,6 +142,18 @@ class SqliteCopy:
         return True
 
 
+def _free_bytes(first: SqliteFile) -> int:
+    return shutil.disk_usage(first.path.parent).free
+
+
+def _has_room(first: SqliteFile, copy_bytes: int) -> bool:
+    """A copy that is new or far behind is made only if it would not soon have to give way."""
+    used_bytes = first.sizes()[0]
+    is_nearly_whole = copy_bytes > max(0, used_bytes - 2 * MAX_WRITE_BYTES)
+    spare_bytes = _free_bytes(first) - (used_bytes - copy_bytes)
+    return is_nearly_whole or spare_bytes > 2 * min(LEFT_TO_OTHERS_BYTES, used_bytes + LOG_BYTES)
+
+
 def _write_whole(path: Path, source: SqliteFile) -> None:
     sqlite_file.remove(path)
     with closing(SqliteFile(path, is_first_opening=True)) as target:
@@ -132,10 +170,6 @@ def _bring_up(copy: SqliteFile, first: SqliteFile) -> bool:
     """Make the copy more like the first database, in the copy's transaction. Say whether they are equal."""
     if first.last_change == copy.last_change:
         return True
-    lacking_bytes = first.sizes()[0] - copy.sizes()[1]
-    free_bytes = shutil.disk_usage(copy.path.parent).free
-    if lacking_bytes > 0 and lacking_bytes + min(lacking_bytes, _BROUGHT_UP_AT_ONCE_BYTES) > free_bytes:
-        return False
     with first.transaction():
         wanted, found = first.checksums(), copy.checksums()
         differing = (key for key, checksum in wanted.items() if not checksum or checksum != found.get(key))

@@ -96,9 +96,13 @@ class SqliteFile:
     def close(self) -> None:
         self._database.close()
 
+    @property
+    def is_in_place(self) -> bool:
+        return self._identify_files() == self._files
+
     def require_in_place(self) -> None:
         """SQLite goes on writing to a file that has been deleted, where no later process would look."""
-        if self._identify_files() != self._files:
+        if not self.is_in_place:
             raise FileNotFoundError("its files have been deleted or replaced")
 
     def _identify_files(self) -> list[tuple[int, int] | None]:
