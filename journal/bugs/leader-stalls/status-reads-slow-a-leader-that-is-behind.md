@@ -1,6 +1,6 @@
 # Each read of a status worked out every deployment's losses
 
-**Found by** a model that wrote none of the code.
+**Found by** a model that wrote none of the code, on 0.7.0.
 
 **How it showed.** After a switch had died among hundreds of tenants, 60 clients polled their deployments ten times a second. The reads took 88% of the leader's thread, and its steps up to 36 s.
 
