@@ -365,3 +365,16 @@ def test_the_grant_of_a_switch_that_fell_silent_while_loading_is_rehearsed_in_a_
     assert slow.held
     slow.finish()
     cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.DRAINED)
+
+
+@pytest.mark.parametrize(("backlog", "together"), [(40, 1), (2, 3)])
+def test_more_routes_are_ordered_at_a_time_as_more_deployments_wait(backlog, together):
+    policy = replace(DEFAULT_POLICY, renewals_in_a_step=1, backlog_for_larger_steps=backlog)
+    cluster = Scenario(small_clos(pods=3), policy)
+    for name in "abcdef":
+        cluster.deploy(name, "x", blocks=1)
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    for name in "abcdef":
+        cluster.submit(name, "x", blocks=1, entries="new")
+    cluster.wait(1)
+    assert len(slow.held) == together

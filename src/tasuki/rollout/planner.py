@@ -255,6 +255,7 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
         need = needs[name]
         is_pressing = need is Need.DRAIN or name in in_the_way or _is_awaited(state, name)
         most = policy.renewals_in_a_step if is_pressing else policy.unawaited_renewals_in_a_step
+        most = max(most, most * len(needs) // policy.backlog_for_larger_steps)
         if only_flips and (need is Need.REPAIR or not _is_awaited(state, name)):
             continue
         is_new = name not in situation.memory.orders

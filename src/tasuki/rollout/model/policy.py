@@ -47,6 +47,12 @@ class Policy:
     """Routes are ordered and laid this many at a time, so that every step is short. Repairs have no limit."""
     unawaited_renewals_in_a_step: int = 4
     """The lower limit that applies to routes for which nobody waits."""
+    backlog_for_larger_steps: int = 40
+    """Once more deployments than this need routes, both limits grow in proportion.
+
+    Each step looks at all that wait, and sends each node one config however many routes it gets. So small
+    steps would make a backlog cost more than in proportion.
+    """
 
     pace_above_pps: float = 300_000
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
