@@ -32,7 +32,7 @@ def on_its_way_back(state: State, deployment: Deployment | None) -> int | None:
     """
     if deployment is None or deployment.target in (None, deployment.serving):
         return None
-    if deployment.paused or deployment.run_state.is_stopping:
+    if deployment.paused or state.stop:
         return None
     serving = state.release(deployment.serving)
     for number in range(deployment.version, serving.version if serving else 0, -1):
