@@ -338,7 +338,7 @@ class Occupancy:
     alternatives: Mapping[str, list[frozenset[str]]] = field(default_factory=dict)
     """Where no pool can be counted on: the sets of each other's backups that each switch is in."""
     detour_nodes: Mapping[str, int] = field(default_factory=dict)
-    """Where no pool can be counted on: the nodes that would get new routes if a switch were loaded."""
+    """For an edit, a move or one of a crowd of first versions: the nodes that detours round a switch span."""
     loaded: Mapping[str, list[str]] = field(default_factory=dict)
     """By segment, the stale switches that hold it or are being loaded with it, and need no further outage."""
     unloaded: frozenset[tuple[str, str]] = frozenset()

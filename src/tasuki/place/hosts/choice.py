@@ -127,6 +127,12 @@ class Chooser:
                     return Shortage(segment, len(copies))
         return tuple(tuple(copies) for copies in self._copies)
 
+    def causing_a_second_wave(self) -> set[str]:
+        """Returns the chosen switches that keep a later choice out of the first wave."""
+        return (
+            self._wave.in_the_way - self._room.site.occupancy.away if self._prices.is_for_one_wave else set()
+        )
+
     def add_spares(self, segments: Iterable[int]) -> Copies:
         """Returns the kept copies, with one more for each of these segments that finds room."""
         self._take_kept()
@@ -245,13 +251,12 @@ class Chooser:
     def _loses_nothing_by_waiting(self, segment: int) -> Mask:
         """Marks the switches on which a spare that misses the first wave is as well loaded after the flip.
 
-        The deployment lacks a copy until then in either case: the segment's first copy has evicted an old
-        one, or the spare's switch holds one.
+        The deployment lacks a copy until then in either case: some new copy has evicted an old one, or the
+        spare's switch holds one.
         """
-        copies = self._copies[segment]
-        if not (copies and self._prices.is_for_one_wave):
+        if not (self._copies[segment] and self._prices.is_for_one_wave):
             return self._network.mask(())
-        return self._room.site.vacated | any(copy.evicts for copy in copies)
+        return self._room.site.vacated | any(row[0].evicts for row in self._copies if row)
 
     def _spare_price(self, segment: int) -> Vector:
         """Prices a further copy, which should not fail together with the copies so far."""

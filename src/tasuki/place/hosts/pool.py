@@ -19,7 +19,8 @@ _DETOUR_S = 0.15
 _BYSTANDER_IN_AN_EDIT = 3.0
 _BYSTANDER_LOOSELY = 1.4
 _BYSTANDERS_AT_FIRST = 0.1
-_DETOUR_NODE_IN_AN_EDIT = 0.02
+_DETOUR_NODE_IN_AN_EDIT = 0.12
+_MOST_FOR_DETOUR_NODES = 100.0
 _DETOUR_NODE_AT_FIRST = 0.15
 _OUT_OF_THE_WAY = 4.0
 _MOST_FOR_BYSTANDERS = 18.0
@@ -57,8 +58,11 @@ def detours(site: Site, *, loosely: bool) -> Vector:
         is_crossed = (bystanders > 0) | site.network.mask(site.serving[1].route_entries)
         price += site.occupancy.hops_per_s * _DETOUR_S * is_crossed
         price += np.minimum(_MOST_FOR_BYSTANDERS, _BYSTANDER_IN_AN_EDIT * bystanders)
-    per_node = 0.0 if loosely else _DETOUR_NODE_IN_AN_EDIT if site.serving else _DETOUR_NODE_AT_FIRST / weight
-    price += np.minimum(_MOST_FOR_BYSTANDERS, per_node * site.network.vector(site.occupancy.detour_nodes))
+    nodes = site.network.vector(site.occupancy.detour_nodes)
+    if site.serving is None:
+        price += np.minimum(_MOST_FOR_BYSTANDERS, _DETOUR_NODE_AT_FIRST / weight * nodes)
+    elif not loosely:
+        price += np.minimum(_MOST_FOR_DETOUR_NODES, _DETOUR_NODE_IN_AN_EDIT * nodes)
     return np.asarray(price)
 
 

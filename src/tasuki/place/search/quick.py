@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from operator import itemgetter
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from tasuki.place.search.effort import PlacingEffort
 from tasuki.place.search.proposal import Faults, propose
 
 _ATTEMPTS = 6
+_TRIES_FOR_ONE_WAVE = 4
 _MOST_CHAINS = 6
 _MS_PER_COPY = 0.5
 
@@ -56,8 +58,7 @@ class QuickSearch:
             if attempt and self._effort.is_spent:
                 break
             self._effort.spend(_MS_PER_COPY * len(self._chain.segments) * self._chain.service.copies)
-            room = HostRoom(self._site, may_relay=True)
-            copies = self._choose(view, room, tactics, keep=keep)
+            room, copies = self._choose_one_wave(view, tactics, keep=keep)
             if isinstance(copies, Shortage):
                 failures.append([blockers.of_shortage(self._site, copies)])
                 if self._site.is_crowded and copies.segment in short:
@@ -80,18 +81,38 @@ class QuickSearch:
 
     def first_choice(self, view: NetworkView) -> Copies | Shortage:
         """Returns the copies that `run` would route first."""
-        return self._choose(view, HostRoom(self._site), self._first_tactics(), keep=True)
+        return self._chooser(view, HostRoom(self._site), self._first_tactics(), keep=True).choose()
 
     def _first_tactics(self) -> Tactics:
         bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
         return Tactics(bias, chains=min(self._chain.service.copies, self._links_filled), apart=self._apart)
 
-    def _choose(
-        self, view: NetworkView, room: HostRoom, tactics: Tactics, *, keep: bool
-    ) -> Copies | Shortage:
+    def _choose_one_wave(
+        self, view: NetworkView, tactics: Tactics, *, keep: bool
+    ) -> tuple[HostRoom, Copies | Shortage]:
+        """Chooses again if an earlier segment took a switch that keeps a later one's host out of the wave.
+
+        The earlier segment may have other hosts to go to, and the later one has shown that it has none.
+        """
+        options: list[tuple[int, HostRoom, Copies]] = []
+        for _ in range(_TRIES_FOR_ONE_WAVE):
+            room = HostRoom(self._site, may_relay=True)
+            chooser = self._chooser(view, room, tactics, keep=keep)
+            if isinstance(copies := chooser.choose(), Shortage):
+                if not options:
+                    return room, copies
+                break
+            options.append((len(in_the_way := chooser.causing_a_second_wave()), room, copies))
+            if not in_the_way:
+                break
+            blame = self._prices.second_wave * self._network.mask(in_the_way)
+            tactics = replace(tactics, bias=tuple(row + blame for row in tactics.bias))
+        return min(options, key=itemgetter(0))[1:]
+
+    def _chooser(self, view: NetworkView, room: HostRoom, tactics: Tactics, *, keep: bool) -> Chooser:
         kept = self._keep_copies(room) if keep else [[] for _ in self._chain.segments]
         wanted = fewest_copies(self._chain, self._site.serving) if keep and self._site.without_spares else ()
-        return Chooser(view, room, self._chain, self._prices, kept, tactics, wanted).choose()
+        return Chooser(view, room, self._chain, self._prices, kept, tactics, wanted)
 
     def in_turns(self, view: NetworkView) -> Placement | None:
         """Puts each new segment on the hosts of a segment that retires, if that works."""

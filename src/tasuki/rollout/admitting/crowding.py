@@ -13,7 +13,7 @@ from tasuki.rollout.admitting.queue import Rank, SlotQueue
 from tasuki.rollout.intent import layouts
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.view.fullness import idle_switches, is_crowded
-from tasuki.rollout.view.jobs import Outcome, Procedure
+from tasuki.rollout.view.jobs import Outcome, Procedure, until
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
 from tasuki.split import Carving
@@ -41,6 +41,8 @@ class Arrivals:
     """Lets only a few first versions be placed at a time, once the ones under way might crowd the fabric.
 
     Otherwise all of a burst would be cut for an empty fabric, and the last would find no idle switch.
+    The longest chains go first, although they take longest to split: small programs fill scraps at no cost,
+    where a large one would be cut into dozens of pieces, and carry many bytes.
     """
 
     def __init__(self, now: Callable[[], Situation]) -> None:
@@ -53,7 +55,14 @@ class Arrivals:
     def in_turn(self, chain: Chain, placing: Procedure[Outcome]) -> Procedure[Outcome]:
         self._chains.append(chain)
         try:
-            return (yield from self._queue.in_turn(Rank.FIRST_VERSION, placing))
+            policy, newcomers = self._now().policy, self._now().memory.newcomers
+            if self.would_fill_the_fabric():
+                deadline_s = self._now().now_s + 2 * policy.first_search_s
+                yield from until(
+                    lambda: len(self._chains) >= newcomers.total() or self._now().now_s > deadline_s
+                )
+            ahead_s = len(chain.segments) * policy.head_start_s
+            return (yield from self._queue.in_turn(Rank.FIRST_VERSION, placing, ahead_s=ahead_s))
         finally:
             self._chains.remove(chain)
 

@@ -219,13 +219,14 @@ def place_job(
     room = replace(occupancy(situation, besides=deployment), last_backups=last_backups)
     if not frequent_editors.is_edited_often(situation, known):
         room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
+    if serving:
+        room = replace(room, detour_nodes=_detour_nodes(state))
     if serving and fullness.is_crowded(situation):
         unloaded = frozenset(each for each in serving.copy_ids if each[1] not in state.node(each[0]).segments)
         room = replace(
             room,
             away=situation.reprogramming(),
             alternatives=backups.all_alternatives(situation),
-            detour_nodes=_detour_nodes(state),
             unloaded=unloaded,
         )
     if spares.is_room_scarce(situation):

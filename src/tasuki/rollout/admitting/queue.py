@@ -43,9 +43,14 @@ class SlotQueue:
         self._waiting: list[_QueueTurn] = []
         self._working = 0
 
-    def in_turn(self, rank: Rank, work: Procedure[Outcome], *, at_once: bool = False) -> Procedure[Outcome]:
-        """Do some work once it has a place, or `at_once` and beyond their number."""
-        turn = _QueueTurn(rank, self._now().now_s + rank * self._now().policy.head_start_s)
+    def in_turn(
+        self, rank: Rank, work: Procedure[Outcome], *, at_once: bool = False, ahead_s: float = 0.0
+    ) -> Procedure[Outcome]:
+        """Do some work once it has a place, or `at_once` and beyond their number.
+
+        It queues as if it had come `ahead_s` sooner.
+        """
+        turn = _QueueTurn(rank, self._now().now_s + rank * self._now().policy.head_start_s - ahead_s)
         insort(self._waiting, turn, key=lambda each: each.due_s)
         try:
             if at_once:

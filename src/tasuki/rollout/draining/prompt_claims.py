@@ -35,9 +35,9 @@ def is_calm(situation: Situation) -> bool:
 
 
 def is_allowed(situation: Situation, switches: Collection[str]) -> bool:
-    """Say whether these switches could go together, and no prompt claim of one of them has been undone."""
+    """Say whether these switches could go together, and none was given back since it was last loaded."""
     state, memory = situation.state, situation.memory
-    if any(memory.claimed_promptly.get(each) == state.node(each).pipeline.number for each in switches):
+    if any(memory.given_back.get(each) == state.node(each).pipeline.number for each in switches):
         return False
     return not (
         breaches(situation, list(switches)) or any(cannot_empty(situation, each) for each in switches)
@@ -74,7 +74,6 @@ def claim(situation: Situation, switches: list[str]) -> Situation:
     draft = situation.draft()
     state = draft.state
     for switch in switches:
-        draft.memory.claimed_promptly[switch] = state.node(switch).pipeline.number
         draft.transition(switch, Cause.CLAIMED)
         draft.update_node(switch, blocked=(), hindered=())
     crossing = {each.id for each in deployments_crossing(state, switches)}

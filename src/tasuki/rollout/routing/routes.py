@@ -301,7 +301,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             () if need in (Need.REPAIR, Need.CHANGE) else current.absences
         )
         for switch in sorted(crossed.intersection(situation.switches_in(AdminState.DRAINING))):
-            situation.transition(switch, Cause.NEEDED)
+            _give_back(situation, switch)
 
     _note_setback(situation, deployment, obstacles)
 
@@ -465,8 +465,13 @@ def _recall_switches(
     if needless_harm(draft, current, better):
         return False  # Those routes would not be laid either, and the switches only be claimed again.
     for switch in sorted(better.routing.lasting & draining):
-        situation.transition(switch, Cause.NEEDED)
+        _give_back(situation, switch)
     return True
+
+
+def _give_back(situation: Situation, switch: str) -> None:
+    situation.transition(switch, Cause.NEEDED)
+    situation.memory.given_back[switch] = situation.state.node(switch).pipeline.number
 
 
 def install(state: State, generation: Generation) -> None:

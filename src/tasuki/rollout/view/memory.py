@@ -106,8 +106,8 @@ class Memory:
     """When a switch was last claimed."""
     detoured_s: float = -math.inf
     """When some traffic was last given a detour, or a crowd of first versions was about to need some."""
-    claimed_promptly: dict[str, int] = field(default_factory=dict)
-    """By switch, the pipeline that it held when it was last claimed ahead of its detours."""
+    given_back: dict[str, int] = field(default_factory=dict)
+    """By switch, the pipeline that it held when its claim was last undone, for want of a detour."""
     could_wait_s: float = -math.inf
     """When a step was last allowed to wait for workers."""
     taken_in: tuple[TableToken, int] | None = None
