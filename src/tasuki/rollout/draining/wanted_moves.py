@@ -38,9 +38,18 @@ def wanted_moves(situation: Situation) -> dict[str, ReleaseMove]:
         suspects = _with_copies_on(state, avoid)
     moves = {}
     for deployment in sorted(suspects, key=partial(_is_whole, state)):
-        if move := next(_moves_of(situation, deployment, avoid), None):
+        if move := _next_move(situation, deployment, avoid):
             moves[deployment.id] = move
     return _cornered_first(situation, moves) if spares.is_room_scarce(situation) else moves
+
+
+def _next_move(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> ReleaseMove | None:
+    """A serving release that is stuck must not keep a paused one on links or switches that are to go."""
+    moves, in_the_way = _moves_of(situation, deployment, avoid), misfits(situation)
+    first = next(moves, None)
+    if first and deployment.is_stuck_on(first.old) and not in_the_way.of(first.old):
+        return next((move for move in moves if in_the_way.of(move.old)), first)
+    return first
 
 
 def _cornered_first(situation: Situation, moves: dict[str, ReleaseMove]) -> dict[str, ReleaseMove]:
