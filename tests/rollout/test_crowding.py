@@ -7,8 +7,8 @@ from itertools import permutations
 
 import pytest
 
-from tasuki.fabric import Demand, Port, Refusal, Service, StageUse, pack
-from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
+from tasuki.fabric import Demand, Needs, Port, Refusal, Service, StageUse, TableNeed, pack
+from tasuki.place import Chain, ChainSegment, Network, Occupancy, first_limits, gate, place
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
@@ -193,3 +193,17 @@ def test_an_edit_that_just_fits_its_own_hosts_is_placed_whatever_the_order_of_it
     serving = old, place(world.network, old, others)
     placement = place(world.network, new, others, previous=serving, serving=serving)
     assert not gate(world.fabric, new, placement, others, serving=serving)
+
+
+def test_a_carving_counts_the_room_that_the_serving_version_leaves():
+    """Its two hosts and three other switches have room for large pieces, and the rest for small ones."""
+    network, source = Network(clos(pods=6)), program(size=131_072)
+    limits, (one, other, *rest) = first_limits(network, SERVICE), network.switches
+    whole = Chain.of("a", SERVICE, split(source, limits, time_limit_s=0, clock=time.process_time))
+    old = replace(whole, segments=(ChainSegment("a:old", Needs((TableNeed("t", 200, 0),))),))
+    serving = old, place(network, old, Occupancy(), avoid=frozenset(rest))
+    stages = dict.fromkeys(rest, (StageUse(4, 70),) * 12)
+    stages |= dict.fromkeys((one, other, *rest[:3]), (StageUse(4, 62),) * 12)
+    site = Site(network, whole, Occupancy(stages=stages), serving=serving)
+    scrap = plan_carving(site, limits.model, spares_idle_switches=False).scrap
+    assert scrap.totals.sram_blocks > 12 * 10

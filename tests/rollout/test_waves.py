@@ -8,10 +8,12 @@ from tasuki.fabric import Reason
 from tasuki.place import Network, Occupancy
 from tasuki.place.hosts import Site
 from tasuki.place.hosts.wave import PlannedWave
-from tasuki.rollout import RouteBatch, SituationJob
+from tasuki.rollout import CompileJob, RouteBatch, SituationJob
+from tasuki.rollout.admitting.place_jobs import find_placement
 from tasuki.rollout.registers import standbys
+from tasuki.rollout.rehearsing.rollouts import Rehearsal
 from tests.rollout.scenario import MODEL, Scenario, small_clos
-from tests.rollout.test_bystanders import put, role, with_a_bystander
+from tests.rollout.test_bystanders import ladder, put, role, with_a_bystander
 from tests.rollout.test_crowding import packed_in_pairs
 from tests.rollout.test_drain_plan import crosses, generations_until
 from tests.rollout.test_time import delay_jobs
@@ -92,9 +94,9 @@ def test_a_placement_foresees_that_the_last_two_of_a_pods_four_ways_wait(out, wa
 
 def test_an_edit_of_two_segments_on_a_full_fabric_flips_after_one_wave():
     """The copies of `b` leave room for a segment on each of two switches that cannot be out together."""
-    cluster = packed_in_pairs([6, 4, 4, *[9] * 14])
+    cluster = packed_in_pairs([6, 4, *[9] * 15])
     serial = cluster.leader.state.serial
-    assert cluster.submit("a", "yz", blocks=5, pps=1) is None
+    assert cluster.submit("a", "yz", blocks=6, pps=1) is None
     cluster.until(lambda: cluster.deployment("a").serving == cluster.deployment("a").target)
     state = cluster.leader.state
     early = {copy.switch for _, copy in state.target(cluster.deployment("a")).copies() if not copy.late}
@@ -102,7 +104,35 @@ def test_an_edit_of_two_segments_on_a_full_fabric_flips_after_one_wave():
     cluster.expect_nothing_lost()
 
 
-def test_the_rehearsal_of_an_edit_in_place_stores_no_schedule_if_links_are_roomy():
-    cluster = packed_in_pairs([6, 4, *[9] * 15])
-    assert cluster.submit("a", "y", blocks=6, pps=1) is None
-    assert not cluster.leader.state.steps and not cluster.leader.state.resting
+@pytest.mark.parametrize(("backup_mbps", "has_a_step"), [(900, False), (2.2, True)])
+def test_the_detour_of_a_deployment_with_no_backups_needs_no_schedule_if_links_are_roomy(
+    backup_mbps, has_a_step
+):
+    cluster = Scenario(ladder(backup_mbps=backup_mbps))
+    put(cluster, "a", "p")
+    cluster.until(lambda: cluster.deployment("a").live_version)
+    rehearsal = Rehearsal(cluster.situation, frozenset())
+    assert not rehearsal.harm_of_draining(role(cluster, "relay"))
+    assert bool(rehearsal.schedule().steps) == has_a_step
+
+
+def test_the_longest_chain_of_a_burst_that_fills_the_fabric_is_placed_early_although_it_is_split_last():
+    cluster, names, placed = Scenario(small_clos(pods=5)), "abcdefghijklmnopqrstuvwz", list[str]()
+
+    def is_for_a_placer(job: object) -> bool:
+        if (
+            isinstance(job, SituationJob)
+            and job.work.func is find_placement
+            and job.work.args[0] not in placed
+        ):
+            placed.append(job.work.args[0])
+        return isinstance(job, CompileJob | SituationJob)
+
+    delay_jobs(
+        cluster, 2, lambda job: isinstance(job, CompileJob) and job.name == "z" and not job.limits.carving
+    )
+    delay_jobs(cluster, 0.1, is_for_a_placer)
+    for name in names:
+        cluster.send_version(name, cluster.build(name, "xyz" if name == "z" else "x", blocks=2, pps=1))
+    cluster.until(lambda: len(placed) == len(names))
+    assert placed[-1] != "z"

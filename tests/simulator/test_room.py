@@ -5,6 +5,6 @@ import pytest
 from tests.simulator.room import RoomWorld
 
 
-@pytest.mark.parametrize("seed", [*range(7), 125, 130, 132, 146, 217, 232, 436, 512])
+@pytest.mark.parametrize("seed", [*range(7), 125, 130, 132, 146, 217, 232, 436, 512, 90005])
 def test_whatever_is_accepted_ends_as_foretold(seed):
     RoomWorld(seed).run()
