@@ -12,7 +12,8 @@ from tasuki.place import Chain, ChainSegment, Network, Occupancy, first_limits, 
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
-from tasuki.rollout import Receipt, RoomJob, SituationJob, intent
+from tasuki.rollout import AdminState, Receipt, RoomJob, SituationJob, intent
+from tasuki.rollout.hardware import departures
 from tasuki.split import split
 from tasuki.workload import clos
 from tests.rollout.scenario import MODEL, Scenario, small_clos
@@ -114,17 +115,22 @@ def packed_in_pairs(blocks: list[int]) -> Scenario:
     return world
 
 
-def drain_a_host_of(world: Scenario, name: str, within_s: float) -> None:
+def drain_a_host_of(world: Scenario, name: str) -> None:
+    """The switch must be claimed at once, and granted as soon as nothing of the old routes keeps it."""
     switch = min(world.leader.state.target(world.deployment(name)).switches)
     world.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
-    world.until(lambda: progress(world).state == "ready", within_s)
+    assert world.situation.admin_state(switch) is AdminState.DRAINING
+    world.until(
+        lambda: departures.may_go(world.situation, switch, departures.Departure.POWER_OFF), within_s=5
+    )
+    world.until(lambda: progress(world).state == "ready", within_s=world.tick_s / 2)
 
 
 def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_room():
     world = packed_in_pairs([9, 3, 6, 6, *[9] * 13])
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
     before = world.deployment("a").serving
-    drain_a_host_of(world, "a", within_s=1.1)  # The others' detours come first.
+    drain_a_host_of(world, "a")
     world.until(
         lambda: (
             len(world.leader.state.current("a").hosts[0]) == 2
@@ -139,7 +145,7 @@ def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_
 def test_a_drain_of_a_crowded_fabric_does_not_wait_for_the_long_search_for_room():
     world = packed_in_pairs([9] * 17)
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
-    drain_a_host_of(world, "a", within_s=1)
+    drain_a_host_of(world, "a")
     world.until(lambda: world.deployment("a").stuck, within_s=9)
     world.expect_nothing_lost()
 

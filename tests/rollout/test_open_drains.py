@@ -8,7 +8,7 @@ import pytest
 from tasuki.rollout.operations.health import health_of
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_cornered_segments import hosts
-from tests.rollout.test_crowding import drain_a_host_of, packed_in_pairs
+from tests.rollout.test_crowding import packed_in_pairs
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_redundancy import TWO_WAYS, tiny, try_draining_links
@@ -48,7 +48,8 @@ def test_a_drain_leaves_two_copies_if_the_spare_has_room_once_others_have_moved(
     def copies() -> int:
         return len(set(world.leader.state.current("a").hosts[0]) - {drained})
 
-    drain_a_host_of(world, "a", within_s=30)
+    world.change(intent.request_maintenance, "m", (drained,), "operator", allow_drops=False)
+    world.until(lambda: world.situation.admin_state(drained) is AdminState.DRAINED)
     copies_at_the_grant = copies()
     world.until(lambda: copies() == 2)
     expect_once_mended(copies_at_the_grant == 2)
