@@ -5,6 +5,7 @@ Each is in docs/reference/known-issues.md.
 
 import pytest
 
+from tasuki.rollout import AdminState, intent
 from tasuki.rollout.operations.health import health_of
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_cornered_segments import hosts

@@ -344,27 +344,29 @@ class HostRoom:
 
         It is late if it may be, and either evicts anything or `is_better_late`.
         """
-        for evicts, late in self._turns(
-            switch, may_be_late=may_be_late, may_evict=may_evict, is_better_late=is_better_late
-        ):
+        turns = list(
+            self._turns(switch, may_be_late=may_be_late, may_evict=may_evict, is_better_late=is_better_late)
+        )
+        for evicts, late in turns:
             packer = _pack_level if self.site.packs_level else pack_cached
             layout = packer(segment.needs, self.site.model(switch), self._use(switch, evicts))
             if layout is not None:
                 return Copy(switch, layout, evicts, late)
-        return self._offer_after_relayout(segment, switch, may_be_late=may_be_late) if may_evict else None
+        return self._offer_after_relayout(segment, switch, *turns[-1]) if may_evict and turns else None
 
-    def _offer_after_relayout(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> Copy | None:
+    def _offer_after_relayout(
+        self, segment: ChainSegment, switch: str, evicts: frozenset[str], late: bool
+    ) -> Copy | None:
         residents = self.site.others.residents.get(switch)
         if not (residents and self._relayouts_left) or self._taken[switch] or switch in self.layouts:
             return None
         own = self.site.serving_segments[switch]
-        for evicts, late in list(self._turns(switch, may_be_late=may_be_late, may_evict=True))[-1:]:
-            fixed = stage_use(part for name, part in own.items() if name not in evicts)
-            evicted = {name: own[name][1] for name in sorted(evicts)}
-            if found := relayout.make_way(segment.needs, residents, evicted, self.site.model(switch), fixed):
-                layout, self.layouts[switch] = found
-                return Copy(switch, layout, evicts, late)
-            self._relayouts_left -= 1
+        fixed = stage_use(part for name, part in own.items() if name not in evicts)
+        evicted = {name: own[name][1] for name in sorted(evicts)}
+        if found := relayout.make_way(segment.needs, residents, evicted, self.site.model(switch), fixed):
+            layout, self.layouts[switch] = found
+            return Copy(switch, layout, evicts, late)
+        self._relayouts_left -= 1
         return None
 
     def repack(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> dict[str, Copy] | None:
