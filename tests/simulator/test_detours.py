@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tasuki.rollout.draining import detours, switches
+from tasuki.rollout.routing import routes
 from tests.simulator.detours import DetouringWorld
 from tests.simulator.promises import NO_DROPS, BrokenPromiseError
 from tests.simulator.world import World
@@ -24,8 +25,13 @@ def grants_a_switch_that_has_not_left(patch):
 
 
 def checks_no_detour(patch):
-    patch.setattr(detours, "harm", lambda *_, **__: ())
-    patch.setattr(detours, "needless_harm", lambda *_: ())
+    objections = routes.objections
+
+    def only_for_registers(*arguments, **options):
+        return tuple(each for each in objections(*arguments, **options) if each.code == "registers")
+
+    for module in (detours, routes):
+        patch.setattr(module, "objections", only_for_registers)
 
 
 @pytest.mark.parametrize(
