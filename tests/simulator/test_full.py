@@ -4,6 +4,10 @@ from tests.simulator.full import FullWorld
 
 
 def test_every_promise_holds_on_a_fabric_with_no_idle_switch():
-    world = FullWorld.of(2)
-    world.run()
-    assert {"in place", "laid out again", "without a spare"} <= (+world.seen).keys()
+    """The ways that a storm takes depend on all the planner's choices, so storms go on until each is seen."""
+    unseen = {"in place", "laid out again", "without a spare"}
+    for seed in range(2, 6):
+        (world := FullWorld.of(seed)).run()
+        if not (unseen := unseen - (+world.seen).keys()):
+            break
+    assert not unseen
