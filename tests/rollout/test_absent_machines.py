@@ -2,12 +2,13 @@
 
 from dataclasses import replace
 
-from tasuki.rollout import DEFAULT_POLICY
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Generation, RouteJob
 from tasuki.rollout.draining.wanted_moves import wanted_moves
 from tasuki.rollout.focus import Focus
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_domains import machines, nodes_of
+from tests.rollout.test_overlap import SLOW
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live
 
 
@@ -72,6 +73,50 @@ def test_steps_that_look_at_all_leave_time_for_others_if_they_are_slow():
     assert focus.of_step(replace(situation, now_s=situation.now_s + 5 * DEFAULT_POLICY.tick_s)) is None
 
 
+def in_an_outage_beside_a_silent_pod() -> tuple[Scenario, Generation | None]:
+    """Deployment "a" has a rack in that pod, and its edit's switches are being reprogrammed."""
+    cluster = Scenario(small_clos(pods=4, racks=3, spines=3, model=SLOW))
+    cluster.deploy("a", "xy", blocks=8, racks=(-1, 0, 3))
+    cut_off(cluster, nodes_of(cluster, "pod0"))
+    cluster.wait(DEFAULT_POLICY.rebuild_after_s)
+    cluster.until(lambda: is_at_rest_on_all_its_copies(cluster))
+    assert cluster.submit("a", "xz", blocks=8, racks=(-1, 0, 3)) is None
+    cluster.wait(1.5)
+    return cluster, cluster.leader.state.pending("a")
+
+
+def is_at_rest_on_all_its_copies(cluster: Scenario) -> bool:
+    state = cluster.leader.state
+    return not state.pending("a") and all(len(row) == 2 for row in state.current("a").hosts)
+
+
+def test_an_edit_is_installed_during_its_outage_although_a_rack_is_silent():
+    cluster, early = in_an_outage_beside_a_silent_pod()
+    assert early
+    assert early.loading
+    cluster.until(lambda: cluster.deployment("a").reachable_version == 2)
+    assert cluster.leader.state.current("a").number == early.number
+
+
+def test_a_rack_that_returns_during_an_edits_outage_does_not_wait_for_its_end():
+    cluster, _ = in_an_outage_beside_a_silent_pod()
+    heal(cluster)
+    cluster.until(lambda: not cluster.leader.state.current("a").routing.stranded)
+    assert cluster.situation.switches_in(AdminState.REPROGRAMMING)
+    cluster.until(lambda: is_live(cluster, "a"))
+
+
+def test_no_routes_are_sought_for_the_old_version_as_an_edit_flips_beside_a_silent_rack(monkeypatch):
+    cluster, versions = with_a_rack_on_a_silent_machine(), set()
+    route = RouteJob.run
+    build = cluster.build("a", "x", entries="new", racks=(4, 0), pps=2000)
+    cluster.until(lambda: is_at_rest_on_all_its_copies(cluster))
+    monkeypatch.setattr(RouteJob, "run", lambda job, *args: versions.add(job.chain) or route(job, *args))
+    cluster.answer(cluster.send_version("a", build))
+    cluster.until(lambda: cluster.deployment("a").reachable_version == 2)
+    assert versions == {build.chain}
+
+
 def with_an_edit_just_ahead_of_a_rebuild() -> Scenario:
     """The edit keeps the first segment, of which one copy is lost."""
     cluster = Scenario(small_clos(pods=3, racks=3))
@@ -86,7 +131,7 @@ def test_a_rebuild_follows_an_edit_that_is_on_its_way():
     cluster = with_an_edit_just_ahead_of_a_rebuild()
     assert not wanted_moves(cluster.leader.situation(cluster.now_s + 2))
     cluster.until(lambda: is_live(cluster, "a"))
-    cluster.until(lambda: all(len(row) == 2 for row in cluster.leader.state.current("a").hosts))
+    cluster.until(lambda: is_at_rest_on_all_its_copies(cluster))
 
 
 def test_a_rebuild_does_not_wait_for_an_edit_that_is_late():

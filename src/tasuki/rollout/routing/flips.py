@@ -9,7 +9,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import buffering, early_routes, rest
-from tasuki.rollout.routing.harms import NO_ROUTES, harm
+from tasuki.rollout.routing.harms import avoidable_harm
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.misfits import is_outdated
 from tasuki.rollout.view.situation import Situation
@@ -81,13 +81,17 @@ def counted_on(situation: Situation, deployment: Deployment, release: Release | 
 
 
 def can_wait_for_an_outage(situation: Situation, deployment: Deployment) -> bool:
-    """Say whether a deployment has routes that do no harm, and may stay as they are."""
+    """Say whether a deployment's routes may stay as they are, since no others would do less harm."""
     state, current = situation.state, situation.state.current(deployment.id)
     if current is None or deployment.run_state is not RunState.RUNNING or state.may_drop():
         return False
-    if is_a_repair(situation, deployment, state.release(current.release)) or harm(NO_ROUTES, current.routing):
+    if current.ride or current.waits or avoidable_harm(situation, current) or is_hit(situation, current):
         return False
-    if current.ride:
+    if current.silent_waits and not current.routing.stranded:
+        return False
+    if buffering.may_be_buffering(situation, deployment.id) or buffering.needs_pickup(
+        situation, deployment.id
+    ):
         return False
     return not (has_lost_a_part(situation, current) or is_outdated(state, current))
 

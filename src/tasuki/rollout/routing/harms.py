@@ -41,6 +41,14 @@ def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reas
     return ()
 
 
+def avoidable_harm(situation: Situation, generation: Generation) -> tuple[Reason, ...]:
+    """List what a generation's routes cost, but for the flows of racks that are down with their switches."""
+    routing, release = generation.routing, situation.state.release(generation.release)
+    if release and routing.stranded:
+        routing = release.excusing(routing, situation.lost_with_their_switches(release))
+    return harm(NO_ROUTES, routing)
+
+
 def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
     """List the pairs of ports that have a path on the old routes, and none on the new.
 

@@ -31,6 +31,7 @@ from tasuki.rollout.routing.harms import (
     are_hand_overs_moot,
     harm,
     new_pairs_at_lost_racks,
+    pairs_at,
     severed_racks,
     unrouted_hand_overs,
     worsened_links,
@@ -63,6 +64,8 @@ def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generati
         moot = unrouted_hand_overs(routing)
         routing = replace(routing, warnings=tuple(each for each in routing.warnings if each not in moot))
     excused = new_pairs_at_lost_racks(situation, serving, coming)
+    if serving and routing.stranded:  # No routes of the serving release would have a path for these either.
+        excused |= pairs_at(serving, situation.silent_endpoints())
     return replace(routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused))
 
 

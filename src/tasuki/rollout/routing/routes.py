@@ -22,6 +22,7 @@ from tasuki.rollout.routing import buffering, drain_plan, rest, schedule, usable
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import (
     NO_ROUTES,
+    avoidable_harm,
     harm,
     needless_harm,
     newly_stranded,
@@ -260,7 +261,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
     current, coming = situation.state.current(deployment.id), situation.state.next_release(deployment)
     if (
         coming
-        and (isinstance(proposal, Refusal) or obstacles or harm(NO_ROUTES, proposal.routing))
+        and (isinstance(proposal, Refusal) or obstacles or avoidable_harm(situation, proposal))
         and counted_on(situation, deployment, coming)
     ):
         # This does not count as a setback. The release gets its routes in the usual way, once its switches
