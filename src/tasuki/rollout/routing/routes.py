@@ -22,6 +22,7 @@ from tasuki.rollout.routing import buffering, drain_plan, rest, schedule, usable
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import (
     NO_ROUTES,
+    avoidable_harm,
     harm,
     needless_harm,
     newly_stranded,
@@ -260,7 +261,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
     current, coming = situation.state.current(deployment.id), situation.state.next_release(deployment)
     if (
         coming
-        and (isinstance(proposal, Refusal) or obstacles or harm(NO_ROUTES, proposal.routing))
+        and (isinstance(proposal, Refusal) or obstacles or avoidable_harm(situation, proposal))
         and counted_on(situation, deployment, coming)
     ):
         # This does not count as a setback. The release gets its routes in the usual way, once its switches
@@ -301,7 +302,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             () if need in (Need.REPAIR, Need.CHANGE) else current.absences
         )
         for switch in sorted(crossed.intersection(situation.switches_in(AdminState.DRAINING))):
-            situation.transition(switch, Cause.NEEDED)
+            _give_back(situation, switch)
 
     _note_setback(situation, deployment, obstacles)
 
@@ -465,8 +466,13 @@ def _recall_switches(
     if needless_harm(draft, current, better):
         return False  # Those routes would not be laid either, and the switches only be claimed again.
     for switch in sorted(better.routing.lasting & draining):
-        situation.transition(switch, Cause.NEEDED)
+        _give_back(situation, switch)
     return True
+
+
+def _give_back(situation: Situation, switch: str) -> None:
+    situation.transition(switch, Cause.NEEDED)
+    situation.memory.given_back[switch] = situation.state.node(switch).pipeline.number
 
 
 def install(state: State, generation: Generation) -> None:
