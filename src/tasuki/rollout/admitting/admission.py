@@ -254,16 +254,23 @@ class Admission:
     def _let_data_come_back(self, submission: Submission, basis: _Basis) -> Procedure[None]:
         """Wait until an undo or a restore serves, since a version that is overtaken has changed nothing.
 
-        Only another undo or restore may call it off.
+        Only another undo or restore may call it off, or an edit that may be the remedy for its being stuck.
         """
-        if submission.restores or submission.comeback or submission.amends:
+        if submission.restores or submission.comeback:
             return
+        deadline_s = self._now().now_s + _WAIT_FOR_DATA_S
 
         def awaited() -> int | None:
-            state = self._now().state
-            return comebacks.on_its_way_back(state, submission.own_deployment(state))
+            state, is_late = self._now().state, self._now().now_s > deadline_s
+            known = submission.own_deployment(state)
+            if not (known and (number := comebacks.on_its_way_back(state, known))):
+                return None
+            has_its_rows = basis.inheritance.entries_of >= number
+            is_spared = has_its_rows or (is_late and known.is_stuck_on(state.target(known)))
+            return None if is_spared and not submission.pauses else number
 
-        deadline_s = self._now().now_s + _WAIT_FOR_DATA_S
+        if not awaited():
+            return
         yield from until(lambda: not awaited() or self._now().now_s > deadline_s)
         if number := awaited():
             raise UnavailableError(

@@ -25,14 +25,12 @@ def release_to_keep(state: State, deployment: Deployment) -> Release:
     return serving if serving and deployment.paused else state.target(deployment)
 
 
-def on_its_way_back(state: State, deployment: Deployment | None) -> int | None:
+def on_its_way_back(state: State, deployment: Deployment) -> int | None:
     """Return the number of a version that brings data back, and would lose it if it were overtaken now.
 
     A version that a pause or a stop holds back does not count, since somebody has chosen to hold it.
     """
-    if deployment is None or deployment.target in (None, deployment.serving):
-        return None
-    if deployment.paused or state.stop:
+    if deployment.target in (None, deployment.serving) or deployment.paused or state.stop:
         return None
     serving = state.release(deployment.serving)
     for number in range(deployment.version, serving.version if serving else 0, -1):
