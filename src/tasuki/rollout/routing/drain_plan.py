@@ -56,10 +56,15 @@ def _is_obstructed(situation: Situation) -> bool:
 
 
 def _only_crossing(situation: Situation, leaving: frozenset[str]) -> Iterator[str]:
-    """Yield the deployments to detour. They wait until all moves, which take longer, are placed."""
+    """Yield the deployments to detour.
+
+    They wait until all moves, which take longer, are placed. If they have to take turns they begin at once,
+    since no move can use a turn before its outage has ended.
+    """
     plans = list(map(plans_of(situation.state).__getitem__, situation.state.deployments))
-    if not any(_must_move(situation.state, plan, leaving) for plan in plans):
-        for plan in plans:
+    staying = [plan for plan in plans if not _must_move(situation.state, plan, leaving)]
+    if len(staying) == len(plans) or pace.is_busy(situation):
+        for plan in staying:
             crosses = plan.generations and not leaving.isdisjoint(plan.generations[-1].routing.lasting)
             if crosses and plan.coming is plan.serving and plan.deployment.id not in situation.state.resting:
                 yield plan.deployment.id

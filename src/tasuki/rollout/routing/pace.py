@@ -11,10 +11,11 @@ import math
 from collections.abc import Mapping
 
 from tasuki.rollout.model.deployment_records import Deployment
-from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing.flips import has_lost_a_part
+from tasuki.rollout.routing import early_routes
+from tasuki.rollout.routing.flips import counted_on, has_lost_a_part
 from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.view.situation import Situation
 
@@ -24,35 +25,56 @@ def is_busy(situation: Situation) -> bool:
 
 
 def free_turns(situation: Situation) -> float:
-    """Say how many more paced generations may be laid now. There is no limit while the fabric is quiet.
+    """Say how many more paced generations may be laid now. There is no limit while the fabric is quiet."""
+    return situation.policy.paced_generations - _count_turns(situation)[0] if is_busy(situation) else math.inf
 
-    A generation is under way until the one before it has closed, or for `Policy.longest_turn_s`. An edit's
-    generation is not, while it only waits for an outage to end.
+
+def _count_turns(situation: Situation) -> tuple[int, int]:
+    """Return how many generations are under way, and how many paced ones only wait for an outage to end.
+
+    A generation is under way until the one before it has closed, or for `Policy.longest_turn_s`.
     """
-    policy = situation.policy
-    if not is_busy(situation):
-        return math.inf
-    recently_s, under_way = situation.now_s - policy.longest_turn_s, 0
+    recently_s, under_way, idle = situation.now_s - situation.policy.longest_turn_s, 0, 0
     for plan in unsettled(situation.state):
         running = [each for each in plan.generations if each.stage is not Stage.CLOSED]
-        if len(running) > 1 and running[-1].created_s > recently_s:
-            is_idle = running[-1].stage is Stage.PENDING and not running[-1].loading.isdisjoint(
-                situation.reprogramming()
-            )
-            under_way += not (is_idle and is_awaited_by_its_tenant(situation.state, plan.deployment))
-    return policy.paced_generations - under_way
+        if len(running) < 2:
+            continue
+        newest = running[-1]
+        if newest.stage is Stage.PENDING and not newest.loading.isdisjoint(situation.reprogramming()):
+            idle += not is_awaited_by_its_tenant(situation.state, plan.deployment)
+        else:
+            under_way += _began_s(situation, newest) > recently_s
+    return under_way, idle
+
+
+def _began_s(situation: Situation, generation: Generation) -> float:
+    """The work of a generation that was laid during an outage begins when that ends."""
+    switches = generation.loading & situation.fabric.switches.keys()
+    ends_s = (early_routes.due_s(situation, switch) for switch in switches)
+    return max([generation.created_s, *(each for each in ends_s if each <= situation.now_s)])
 
 
 def with_a_turn(situation: Situation, needs: Mapping[str, Need]) -> dict[str, Need]:
-    """Leave out the paced deployments that have no turn. Those whose routes are ordered go first."""
+    """Leave out the paced deployments that have no turn. Those whose routes are ordered go first.
+
+    A generation that waits for an outage leaves its turn to others meanwhile. It flips as soon as the outage
+    ends, so no more may wait than there are turns.
+    """
     if not is_busy(situation):
         return dict(needs)
-    under_way = situation.policy.paced_generations - free_turns(situation)
+    state, (under_way, idle) = situation.state, _count_turns(situation)
     limits = {name: _limit(situation, name, need) for name, need in needs.items()}
     waiting, orders = set(), situation.memory.orders
     for name in sorted(needs, key=lambda name: (name not in orders, -limits[name])):
-        if under_way < limits[name]:
-            under_way += limits[name] < math.inf
+        deployment, limit = state.deployments[name], limits[name]
+        if limit == math.inf:
+            continue
+        if under_way >= limit:
+            waiting.add(name)
+        elif not counted_on(situation, deployment, state.next_release(deployment)):
+            under_way += 1
+        elif idle < limit:
+            idle += 1
         else:
             waiting.add(name)
     return {name: need for name, need in needs.items() if name not in waiting}
