@@ -31,10 +31,11 @@ from tasuki.rollout.routing.harms import (
 from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.routing.phases import note_detour
 from tasuki.rollout.routing.router import Router, route_job, usual_nodes
+from tasuki.rollout.view.flaws import is_flawed
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
-from tasuki.rollout.view.setbacks import Scope, may_retry, note_failure
+from tasuki.rollout.view.setbacks import SearchScope, may_retry, note_failure
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -168,7 +169,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         return False
     if _is_only_passing_by(situation, current, release, back):
         return False
-    if release.is_flawed_on(current.routing, situation.inevitable_failures(release)) or current.borrows_from:
+    if is_flawed(situation, release, current.routing) or current.borrows_from:
         return True
     if situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation):
         return True
@@ -177,7 +178,10 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         lacks_backup = len(current.routing.lasting.intersection(uplinks)) < 2
         if lacks_backup and not back.isdisjoint(uplinks):
             return True
-    return situation.now_s > current.created_s + situation.policy.detour_lasts_s
+    # While waves detour others, a later detour may well take it back at no cost.
+    policy = situation.policy
+    lull_s = max(current.created_s, situation.memory.detoured_s) + policy.detour_lasts_s
+    return situation.now_s > min(lull_s, current.created_s + policy.amid_waves_s)
 
 
 def _is_only_passing_by(situation: Situation, current: Generation, release: Release, back: set[str]) -> bool:
@@ -243,12 +247,12 @@ def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
     )
 
 
-def _scope(situation: Situation, deployment: Deployment) -> Scope:
+def _scope(situation: Situation, deployment: Deployment) -> SearchScope:
     """A search for routes also names the nodes that they would usually take, and are away."""
     serial = release_to_run(situation, deployment)
     release = situation.state.release(serial)
     usual = usual_nodes(situation, deployment.id, release) if release else set()
-    return Scope([deployment.id], usual.intersection(situation.state.nodes.out_of_service), serial)
+    return SearchScope([deployment.id], usual.intersection(situation.state.nodes.out_of_service), serial)
 
 
 def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> Procedure[None]:
@@ -274,6 +278,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         if flip and flip.release != deployment.serving and not harm(current.routing, flip.routing):
             proposal, obstacles = flip, ()
 
+    leaving = frozenset() if need is Need.REPAIR else _awaiting_a_detour(situation, current)
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
     elif deployment.lacks_routes:
@@ -281,7 +286,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             obstacles = reasons
         else:
             install(situation.state, proposal)
-    elif current and (reasons := needless_harm(situation, current, proposal)):
+    elif current and (reasons := _harm_of_renewing(situation, current, proposal, leaving)):
         obstacles = reasons
     elif need is Need.SCHEDULE and _holds_unscheduled_room(situation, proposal):
         obstacles = (Reason("rollout", "The routes that were rehearsed for it cannot be laid."),)
@@ -289,6 +294,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         if current and need is Need.REPAIR:
             keep_room_of_detour(situation.state, current)
         install(situation.state, proposal)
+        record_detour(situation, current or proposal, proposal, leaving)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
         crossed = current.routing.lasting.difference(
@@ -298,6 +304,44 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             situation.transition(switch, Cause.NEEDED)
 
     _note_setback(situation, deployment, obstacles)
+
+
+def _harm_of_renewing(
+    situation: Situation, current: Generation, proposal: Generation, leaving: frozenset[str]
+) -> tuple[Reason, ...]:
+    if leaving:
+        return objections(situation, current, proposal, leaving)
+    return needless_harm(situation, current, proposal)
+
+
+def _awaiting_a_detour(situation: Situation, current: Generation | None) -> frozenset[str]:
+    """Return the switches that wait for a generation's successor, so that they can be reprogrammed."""
+    return (
+        situation.claimed_for_loading() & current.routing.lasting
+        if current and not current.ride
+        else frozenset()
+    )
+
+
+def objections(
+    situation: Situation,
+    before: Generation,
+    after: Generation,
+    switches: frozenset[str],
+    *,
+    allow_drops: bool = False,
+) -> tuple[Reason, ...]:
+    """List what a detour round some switches would cost its deployment: flows, links, cells or a standby."""
+    current = situation.state.current(after.deployment)
+    if after.release is not None and (
+        reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
+    ):
+        return reasons
+    if current and not allow_drops and (reasons := needless_harm(situation, current, after)):
+        return reasons
+    return handovers.pinned_by(situation, current, after, switches) or standbys.lost_standbys(
+        situation, before.routing, after.routing, switches
+    )
 
 
 def _detour_ahead_of_a_drain(
@@ -320,6 +364,7 @@ def record_detour(
     """Put a detour in its deployment's timeline, unless only backups have moved."""
     release, crossed = situation.state.release(after.release), sorted(before.routing.carrying & avoided)
     if release and crossed:
+        situation.memory.detoured_s = situation.now_s
         note_detour(situation, after.deployment, crossed)
         details = {"deployment": after.deployment, "version": release.version, "switches": tuple(crossed)}
         situation.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
