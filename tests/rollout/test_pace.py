@@ -14,9 +14,10 @@ ONE_AT_A_TIME = replace(DEFAULT_POLICY, pace_above_pps=5, paced_generations=1)
 """The simulator sends ten packets a second for each deployment."""
 
 
-def with_a_common_switch(policy) -> tuple[Scenario, str]:
+def with_a_common_switch(policy, reprogram_ms: int = MODEL.reprogram_ms) -> tuple[Scenario, str]:
     """All deployments send through the switch, and only the first has a copy there."""
-    cluster = Scenario(small_clos(pods=5, racks=4, model=replace(MODEL, route_entries=1000)), policy)
+    model = replace(MODEL, route_entries=1000, reprogram_ms=reprogram_ms)
+    cluster = Scenario(small_clos(pods=5, racks=4, model=model), policy)
     common = min(cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches)
     for name in NAMES:
         build, others = cluster.build(name, "X"), frozenset(cluster.fabric.switches) - {common}
@@ -33,13 +34,18 @@ def crosses(cluster: Scenario, name: str, switch: str) -> bool:
     return switch in cluster.leader.state.current(name).routing.lasting
 
 
+def takes_time(generation) -> bool:
+    """A generation that was laid during an outage costs the nodes nothing from then until its flip."""
+    return generation.stage is Stage.COMMITTED or (generation.stage is Stage.PENDING and not generation.loading)
+
+
 def most_at_once_until(cluster: Scenario, reached: Callable[[], object]) -> int:
     most = 0
 
     def note() -> object:
         nonlocal most
         by_deployment = cluster.leader.state.generations.by_deployment.values()
-        most = max(most, sum(sum(g.stage is not Stage.CLOSED for g in own) > 1 for own in by_deployment))
+        most = max(most, sum(sum(map(takes_time, own)) > 1 for own in by_deployment))
         return reached()
 
     cluster.until(note)
@@ -55,6 +61,16 @@ def test_a_drain_and_its_end_are_paced_only_under_load(policy, is_paced):
     cluster.change(intent.end_maintenance, "m", "operator")
     returning = most_at_once_until(cluster, lambda: all(crosses(cluster, name, common) for name in NAMES))
     assert (leaving == 1, returning == 1) == (is_paced, is_paced)
+    cluster.expect_nothing_lost()
+
+
+def test_a_move_that_waits_for_an_outage_leaves_its_turn_to_detours():
+    cluster, common = with_a_common_switch(replace(ONE_AT_A_TIME, longest_turn_s=60), reprogram_ms=10_000)
+    cluster.change(intent.request_maintenance, "m", (common,), "operator", allow_drops=False)
+    mover, *others = NAMES
+    cluster.until(lambda: not any(crosses(cluster, name, common) for name in others))
+    assert cluster.situation.reprogramming() and crosses(cluster, mover, common)
+    cluster.until(lambda: not crosses(cluster, mover, common))
     cluster.expect_nothing_lost()
 
 

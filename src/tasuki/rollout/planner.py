@@ -245,7 +245,7 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
     needs = yield from _needs(situation)
-    situation.memory.put_off = set(needs)
+    situation.memory.put_off = pace.waiting_to_flip(situation).union(needs)
     needs = pace.with_a_turn(situation, needs)
     crossing = state.generations.on(*situation.claimed_for_loading())
     in_the_way = {

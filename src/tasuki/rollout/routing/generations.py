@@ -21,7 +21,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.registers import handovers, keeping
-from tasuki.rollout.routing import buffering, early_routes, ended_routes, rest, riding_out
+from tasuki.rollout.routing import buffering, early_routes, ended_routes, pace, rest, riding_out
 from tasuki.rollout.routing.flips import can_wait_for_an_outage, is_a_repair, would_abandon_packets
 from tasuki.rollout.routing.harms import NO_ROUTES
 from tasuki.rollout.routing.phases import note_moments
@@ -41,7 +41,11 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
             del state.generations[pending.number]
-        elif _is_ready(situation, pending) and not _is_catching_up(situation, deployment, pending):
+        elif (
+            _is_ready(situation, pending)
+            and not _is_catching_up(situation, deployment, pending)
+            and pace.may_flip(situation, deployment, pending)
+        ):
             _commit(situation, deployment, pending)
             if deployment.run_state is RunState.CLOSING:
                 end_routes(situation, deployment)

@@ -9,13 +9,14 @@ never wait, but they count as under way, so paced work yields to them.
 
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import early_routes
-from tasuki.rollout.routing.flips import counted_on, has_lost_a_part
+from tasuki.rollout.routing.flips import can_wait_for_an_outage, counted_on, has_lost_a_part
 from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.view.situation import Situation
 
@@ -24,27 +25,32 @@ def is_busy(situation: Situation) -> bool:
     return situation.memory.traffic.pps >= situation.policy.pace_above_pps and not situation.state.stop
 
 
-def free_turns(situation: Situation) -> float:
-    """Say how many more paced generations may be laid now. There is no limit while the fabric is quiet."""
-    return situation.policy.paced_generations - _count_turns(situation)[0] if is_busy(situation) else math.inf
+class _Turns(NamedTuple):
+    """The deployments that are between two generations, for `Policy.longest_turn_s` at most."""
+
+    working: set[str]
+    """Their newest generation is being installed, or the one before it has yet to close."""
+    in_an_outage: set[str]
+    """Their next generation is paced, and is installed but for switches that are being reprogrammed."""
+    to_flip: set[str]
+    """Such an outage has ended, and they get the next turns."""
 
 
-def _count_turns(situation: Situation) -> tuple[int, int]:
-    """Return how many generations are under way, and how many paced ones only wait for an outage to end.
-
-    A generation is under way until the one before it has closed, or for `Policy.longest_turn_s`.
-    """
-    recently_s, under_way, idle = situation.now_s - situation.policy.longest_turn_s, 0, 0
+def _turns(situation: Situation) -> _Turns:
+    recently_s, turns = situation.now_s - situation.policy.longest_turn_s, _Turns(set(), set(), set())
     for plan in unsettled(situation.state):
         running = [each for each in plan.generations if each.stage is not Stage.CLOSED]
         if len(running) < 2:
             continue
-        newest = running[-1]
-        if newest.stage is Stage.PENDING and not newest.loading.isdisjoint(situation.reprogramming()):
-            idle += not is_awaited_by_its_tenant(situation.state, plan.deployment)
-        else:
-            under_way += _began_s(situation, newest) > recently_s
-    return under_way, idle
+        newest, name = running[-1], plan.deployment.id
+        is_early = newest.stage is Stage.PENDING and bool(newest.loading)
+        is_paced = not is_awaited_by_its_tenant(situation.state, plan.deployment)
+        if is_early and not newest.loading.isdisjoint(situation.reprogramming()):
+            if is_paced:
+                turns.in_an_outage.add(name)
+        elif _began_s(situation, newest) > recently_s:
+            (turns.to_flip if is_early and is_paced else turns.working).add(name)
+    return turns
 
 
 def _began_s(situation: Situation, generation: Generation) -> float:
@@ -54,15 +60,36 @@ def _began_s(situation: Situation, generation: Generation) -> float:
     return max([generation.created_s, *(each for each in ends_s if each <= situation.now_s)])
 
 
+def free_turns(situation: Situation) -> float:
+    """Say how many more paced generations may be laid now. There is no limit while the fabric is quiet."""
+    if not is_busy(situation):
+        return math.inf
+    turns = _turns(situation)
+    return situation.policy.paced_generations - len(turns.working) - len(turns.to_flip)
+
+
+def waiting_to_flip(situation: Situation) -> set[str]:
+    return _turns(situation).to_flip if is_busy(situation) else set()
+
+
+def may_flip(situation: Situation, deployment: Deployment, pending: Generation) -> bool:
+    """Say whether a generation has its turn. One that has waited for an outage has to get it again."""
+    if not (pending.loading and is_busy(situation) and can_wait_for_an_outage(situation, deployment)):
+        return True
+    turns = _turns(situation)
+    return deployment.id not in turns.to_flip or len(turns.working) < situation.policy.paced_generations
+
+
 def with_a_turn(situation: Situation, needs: Mapping[str, Need]) -> dict[str, Need]:
     """Leave out the paced deployments that have no turn. Those whose routes are ordered go first.
 
-    A generation that waits for an outage leaves its turn to others meanwhile. It flips as soon as the outage
-    ends, so no more may wait than there are turns.
+    A generation that waits for an outage leaves its turn to others meanwhile. Its new holders follow the
+    registers' changes all that time, so no more may wait than there are turns.
     """
     if not is_busy(situation):
         return dict(needs)
-    state, (under_way, idle) = situation.state, _count_turns(situation)
+    state, turns = situation.state, _turns(situation)
+    under_way, in_an_outage = len(turns.working) + len(turns.to_flip), len(turns.in_an_outage)
     limits = {name: _limit(situation, name, need) for name, need in needs.items()}
     waiting, orders = set(), situation.memory.orders
     for name in sorted(needs, key=lambda name: (name not in orders, -limits[name])):
@@ -73,8 +100,8 @@ def with_a_turn(situation: Situation, needs: Mapping[str, Need]) -> dict[str, Ne
             waiting.add(name)
         elif not counted_on(situation, deployment, state.next_release(deployment)):
             under_way += 1
-        elif idle < limit:
-            idle += 1
+        elif in_an_outage < limit:
+            in_an_outage += 1
         else:
             waiting.add(name)
     return {name: need for name, need in needs.items() if name not in waiting}
