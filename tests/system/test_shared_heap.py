@@ -1,10 +1,13 @@
 """A child gives back the pages that it only passed through, and keeps all that it changed."""
 
 import json
+import os
 import subprocess
 import sys
 
 import pytest
+
+from tasuki.system import shared_heap
 
 PARENT = """
 import json, os, sys, weakref
@@ -38,8 +41,9 @@ if os.fork():
 def in_a_child(tmp_path):
     def run(code: str):
         (tmp_path / "parent.py").write_text(PARENT + code)
-        command = [sys.executable, "-m", "tasuki.system.shared_heap", "parent"]
-        return json.loads(subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, check=True).stdout)
+        command = [sys.executable, "-P", shared_heap.__file__, "parent"]
+        finding = os.environ | {"PYTHONPATH": str(tmp_path)}
+        return json.loads(subprocess.run(command, env=finding, stdout=subprocess.PIPE, check=True).stdout)
 
     return run
 

@@ -3,7 +3,7 @@
 Python counts each use of an object inside the object. So a child that runs a function once keeps its own
 copy of the pages of that function, its code and its names, of which only the counts ever changed.
 
-`python -m tasuki.system.shared_heap MODULE` runs a module with its small objects in a heap of their own.
+As a script, this file runs the module that it is given, with its small objects in a heap of their own.
 `seal` writes that heap to a file in memory, and maps the file copy-on-write in its place. Later objects go
 elsewhere. `share_again` drops each copy of a page that differs from the file only in *expendable* words.
 
@@ -19,7 +19,6 @@ See journal/decisions/sharing-pages-again.md.
 """
 
 import gc
-import runpy
 import sys
 
 from tasuki.system import _shared_heap
@@ -51,5 +50,7 @@ def share_again() -> int:
 
 if __name__ == "__main__":
     _shared_heap.begin()
+    import runpy  # Only now, so that the modules which it imports are in the heap too.
+
     del sys.argv[0]
     runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)

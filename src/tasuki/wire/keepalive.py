@@ -54,7 +54,10 @@ class KeepaliveEcho(_KeepaliveSocket):
         self._socket.bind((address.host, address.port))
 
     def _echo(self) -> None:
-        with contextlib.suppress(OSError, struct.error):
+        # This is nearly all that an idle node does, on cold caches, so the three calls of `suppress` count.
+        try:
             keepalive, sender = self._socket.recvfrom(_KEEPALIVE.size)
             if _KEEPALIVE.unpack(keepalive) == self._primary():
                 self._socket.sendto(keepalive, sender)
+        except (OSError, struct.error):
+            return

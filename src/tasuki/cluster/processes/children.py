@@ -19,6 +19,7 @@ import msgspec
 from tasuki.cluster.processes.messages import Event, Exited, NotStarted, Pipes, Spawn, Started
 from tasuki.cluster.state import StateFolder
 from tasuki.errors import TasukiError, UnavailableError
+from tasuki.system import shared_heap
 
 # Otherwise numpy starts a thread for each core: unsafe to fork, and thousands in all.
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -135,8 +136,7 @@ async def open_fork_servers(state: StateFolder, inherited: Sequence[Pipes]) -> A
         (
             sys.executable,
             "-P",
-            "-m",
-            "tasuki.system.shared_heap",
+            shared_heap.__file__,
             "tasuki.cluster.processes.fork_server",
             state.path,
             *(["--warm"] if inherited else []),

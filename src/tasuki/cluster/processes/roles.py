@@ -4,6 +4,7 @@ Nodes are forks of the fork server. Controllers and orchestrators run this modul
 that the nodes carry none of their imports.
 """
 
+import hmac
 import sys
 from collections import Counter
 from collections.abc import Callable
@@ -41,6 +42,7 @@ class NodeRunner:
         blueprint = Blueprint.read(self._state.blueprint_file)
         fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
         _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
+        hmac.digest(b"", b"", "sha256")  # OpenSSL builds its tables at the first use.
         nodes_by_machine = Counter(node.machine for node in directory.nodes.values())
         limits = LoaderLimits(most_workers=workers_that_fit(max(nodes_by_machine.values(), default=0)))
         service = self.loader_service = self.loader_service or LoaderService(limits)

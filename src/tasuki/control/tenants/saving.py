@@ -16,7 +16,7 @@ from tasuki.fabric import Fabric
 from tasuki.forwarding import Page, Snapshot
 from tasuki.rollout import CellsRead, Generation, Situation, State, owner_of, packet_counts
 from tasuki.rollout.counts.counters import CopyId, counting_copies, take_checkpoints
-from tasuki.rollout.model.count_records import Arrays
+from tasuki.rollout.model.count_records import Arrays, Checkpoint
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.registers import stored_cells
 from tasuki.values.batching import in_batches
@@ -84,6 +84,11 @@ def _with_unprotected_cells(fabric: Fabric, generation: Generation) -> str | Non
     """Name a generation's deployment, unless `stored_cells.to_store` is sure to find nothing in it."""
     is_exposed = any(map(fabric.risks_shared_by, generation.routing.holders.values()))
     return generation.deployment if is_exposed or generation.keepers else None
+
+
+@mapped
+def _with_overruled(checkpoint: Checkpoint) -> Checkpoint | None:
+    return checkpoint if checkpoint.overruled else None
 
 
 class Checkpoints:
@@ -186,7 +191,7 @@ class Checkpoints:
         while True:
             await asyncio.sleep(_LOOK_FOR_RETURNS_EVERY_S)
             state, overruled = self._situation().state, []
-            for switch, checkpoint in state.checkpoints.items():
+            for switch, checkpoint in _with_overruled(state.checkpoints).items():
                 tally = state.tallies[switch]
                 overruled += [
                     CopyId(switch, each, tally.boot, tally.pipeline) for each in checkpoint.overruled

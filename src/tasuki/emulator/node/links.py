@@ -87,7 +87,7 @@ class NodeLinks:
         self._greetings: dict[NodeLink, Greeting] = {}
         self._next_check: asyncio.TimerHandle | None = None
         self._challenges = Challenges(name, directory.keyring)
-        self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
+        self._next_look: asyncio.TimerHandle | None = None
         sockets = listen(directory.nodes[name].link)
         self._listener = Listener(sockets, self._answer, most_strangers=MOST_STRANGERS)
 
@@ -279,7 +279,8 @@ class NodeLinks:
 
     def follow_secrets(self) -> None:
         """Ends the sessions of neighbours that prove no new secret once the old one has ended."""
-        self._next_look.cancel()
+        if self._next_look:
+            self._next_look.cancel()
         self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
         if self._challenges.are_due():
             with self._turn():
@@ -339,3 +340,5 @@ class NodeLinks:
         session.setblocking(False)
         prepare(session)
         link.begin(session)
+        if not self._next_look:  # Until its first session, a node has no reason to wake for secrets.
+            self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
