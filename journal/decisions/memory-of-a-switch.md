@@ -1,5 +1,7 @@
 # What a switch process weighs
 
+Since then nodes [share their parent's pages again](sharing-pages-again.md), which ends most of what this entry could not.
+
 **The target** is 15 MB (PSS) for an idle switch. Nodes are forked from one parent that has imported everything, so
 what counts is the pages that a child writes to, and in CPython merely using an object writes to its page.
 

@@ -62,3 +62,33 @@ These are runs of 30 s in turn, at 7c52a794, on a host that stole 113 to 407 cor
 | **6** | 0; 11,607 | 1.8, 2.5 | 6.9, 9.4 | 113, 407 |
 
 A third run at 6 was not awaited. So the window is 6 again. A window that opens while no lane's probes come back late might have both gains, and was not tried.
+
+## The window was idle for its first second and a half
+
+The first six moves were laid during their switches' outage, and held every turn while they waited for it. The deployments that only cross the drained switches waited besides until all moves were placed.
+Now those detour at once, and a generation that waits for an outage gives its turn up. It takes a turn again to flip, ahead of any that is yet to be laid.
+
+With `kestrel`'s real programs on nodes that take 0.3 s over each config, three drains took 6.4, 6.5 and 6.8 s before, and 5.5, 5.5 and 5.7 s after. Each lays one generation for each of 43 to 48 deployments, so none can be saved.
+If the flips after an outage need no turn, the drains take 5.1, 5.3 and 5.5 s. That lost, since twelve generations then flip together, and windows of 10 and 16 shed packets below.
+
+These are real drains of 80 at 3 Mpps with no edits, one after another in three clusters, on 32 EPYC cores. The new code was the one whose flips need no turn.
+Before any drain, 25.6 to 26.6 cores were busy.
+
+| | window | the drain, s | busy; stolen cores | shed | to install; to close a detour, median s |
+|---|---|---|---|---|---|
+| b093a66b | 6 | 14.3 | 24.2; 1.4 | 12.4 million | 0.26; 1.00 |
+| | 6 | 13.1 | 25.4; 2.8 | 2.1 million | 0.32; 0.47 |
+| | 6 | **7.4** | 27.4; 0.3 | 0 | 0.22; 0.37 |
+| new | 6 | 10.2 | 25.6; 3.0 | 6.0 million | 0.42; 0.71 |
+| | 6 | **6.1** | 27.0; 0 | 0 | 0.19; 0.25 |
+| | 6 | **5.9** | 27.7; 0 | 0 | 0.24; 0.38 |
+| | 10 | 6.3 | 28.0; 0 | 0 | 0.55; 0.77 |
+| | 16 | 7.5 | 28.5; 0 | 0.5 million | 0.62; 0.88 |
+| new, another cluster | 10 | 6.0 | 28.7; 0 | 63,000 | 0.41; 0.73 |
+| | 16 | 4.8 | 28.3; 0 | 0 | 0.57; 0.77 |
+| | 10, and any number may wait for an outage | 5.5 | 28.2; 0 | 0 | 0.43; 0.63 |
+| | 6, and the same | 7.1 | 28.7; 0 | 0 | 0.30; 0.44 |
+
+**The target of 5 s is missed, and the pacing is not what stands in the way.** That was our guess, from the even pace. But a wider window only makes each generation slower by as much.
+Nodes may use 30 cores of the 32, traffic takes 26, and the drain runs on the rest. A profile of the nodes in a drain is flat: a quarter each for their neighbours' messages and for reports, and 15% for configs.
+A quicker drain needs cheaper packets or a cheaper generation. So the window stays at 6, and one that adapts was not built.

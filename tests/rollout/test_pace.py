@@ -36,7 +36,9 @@ def crosses(cluster: Scenario, name: str, switch: str) -> bool:
 
 def takes_time(generation) -> bool:
     """A generation that was laid during an outage costs the nodes nothing from then until its flip."""
-    return generation.stage is Stage.COMMITTED or (generation.stage is Stage.PENDING and not generation.loading)
+    return generation.stage is Stage.COMMITTED or (
+        generation.stage is Stage.PENDING and not generation.loading
+    )
 
 
 def most_at_once_until(cluster: Scenario, reached: Callable[[], object]) -> int:

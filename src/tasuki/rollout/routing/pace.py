@@ -25,7 +25,7 @@ def is_busy(situation: Situation) -> bool:
     return situation.memory.traffic.pps >= situation.policy.pace_above_pps and not situation.state.stop
 
 
-class _Turns(NamedTuple):
+class _TurnHolders(NamedTuple):
     """The deployments that are between two generations, for `Policy.longest_turn_s` at most."""
 
     working: set[str]
@@ -36,8 +36,8 @@ class _Turns(NamedTuple):
     """Such an outage has ended, and they get the next turns."""
 
 
-def _turns(situation: Situation) -> _Turns:
-    recently_s, turns = situation.now_s - situation.policy.longest_turn_s, _Turns(set(), set(), set())
+def _turns(situation: Situation) -> _TurnHolders:
+    recently_s, turns = situation.now_s - situation.policy.longest_turn_s, _TurnHolders(set(), set(), set())
     for plan in unsettled(situation.state):
         running = [each for each in plan.generations if each.stage is not Stage.CLOSED]
         if len(running) < 2:

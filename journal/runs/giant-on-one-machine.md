@@ -1,0 +1,51 @@
+# `giant` on one machine
+
+`python -m benchmarks.control.memory giant --edits 6 --drain random`, at seed 80112, once, on 32 EPYC cores with 128 GB and nothing stolen. It has etcd, three orchestrators and 2,000 packets a second.
+The code had [the shared heap](../decisions/sharing-pages-again.md), without the last two rows of its gains. No packet was lost or wrong, of 84,332. 0.7.0 [ran out of memory](results-of-0.7.0.md#four-more-runs), and was not run again.
+
+## Memory
+
+| proportional set size, MB each | count | up, after 31 s | 240 live, 50 s later | after the drain |
+|---|---|---|---|---|
+| switches | 5,000 | 4.5 | 6.3 | 6.9 |
+| racks, which at first had yet to give pages back | 2,000 | 8.7 | 5.2 | 5.5 |
+| controllers | 70 | 57 | 66 | 67 |
+| orchestrators | 3 | 278 | 586 | 644 |
+| their workers | 95 | 35 | 102 | 116 |
+| loaders | 33 | | 36 | 39 |
+| store | 3 | 43 | 247 | 281 |
+| **the whole machine, GB; its peak so far** | | 53.3; 57.3 | 65.5; 67.8 | 71.8; **73.7** |
+
+The whole includes 4.5 GB of page tables, slabs and kernel stacks, and the benchmark's own client. The target was 80 GB.
+
+## The drain of 333 switches: 26.2 s, against a target of 15
+
+| | |
+|---|---|
+| the limit | 1 s, a reprogramming. With the leader's present cost on nodes that obey at once, 7 to 12 s. |
+| work | 188 generations, of which 97 were moves, and 138 reprogrammings |
+| reprogrammings began: half; the last | 7.6 s; 11.3 s |
+| from laying a generation to its commit; from then until the last has closed | 1.4 to 2.2 s; 1.4 to 2.2 s, at the median of each kind |
+| generations laid in each of the first seconds | 0, 11, 0, 10, 0, 13, 0, 16, 0, 0, 0, 4 |
+| processor time | orchestrators **25.1 s**, their workers 64, store 13, controllers 57, switches 326, racks 94, loaders 24 |
+
+**The leader's thread stands in the way.** The orchestrators used one core throughout, of which the two that do not lead do next to nothing. That is 133 ms for each generation, and nine cores were idle.
+Generations were laid in bursts 2 s apart, and each phase took about one such round, so they waited for the leader and not for nodes.
+
+`benchmarks.creep.scale` on the same topology takes 11.6 s, with a profile in which no function has more than 5%. It has no traffic, so its nodes report only on rollouts.
+We take most of the other 14 s to be the reports of counts, which each node with traffic sends every 2 s, and the 23 busy cores beside the leader. That was not profiled at this size.
+On `kestrel` with 30 tenants, a report cost the leader about 0.1 ms. Counts that controllers add up, so that the leader reads 70 reports and not thousands, would be the next thing to build.
+
+## At rest
+
+With all 240 live and no traffic: switches 2.6 cores, racks 1.9, controllers 1.0, store 0.4 and orchestrators 0.5, or 20% of the machine.
+
+| what wakes an idle node | how often | now |
+|---|---|---|
+| its controller's keepalive | twice a second | It stays, since a paused node must be noticed in 1.5 s. It runs less Python. |
+| a look for rotated secrets | every 2 s | Only once the node has had a session. |
+| a rack's report, which bounds what its death can hide | every 2 s, if it has a port | It stays. |
+| probes between a register's members | in the datapath, a fifth of all on `medium` | They stay. |
+
+The first two took an unused node of `small` from 373 to 277 µs a second, in one run of each side by side. That came after the run above.
+About 40% of the samples are the kernel's, for the wake-up itself. An echo in C would save about as much again, and was not built: it would have to show that Python still turns.
