@@ -32,9 +32,9 @@ The whole includes 4.5 GB of page tables, slabs and kernel stacks, and the bench
 **The leader's thread stands in the way.** The orchestrators used one core throughout, of which the two that do not lead do next to nothing. That is 133 ms for each generation, and nine cores were idle.
 Generations were laid in bursts 2 s apart, and each phase took about one such round, so they waited for the leader and not for nodes.
 
-`benchmarks.creep.scale` on the same topology takes 11.6 s, with a profile in which no function has more than 5%. It has no traffic, so its nodes report only on rollouts.
-We take most of the other 14 s to be the reports of counts, which each node with traffic sends every 2 s, and the 23 busy cores beside the leader. That was not profiled at this size.
-On `kestrel` with 30 tenants, a report cost the leader about 0.1 ms. Counts that controllers add up, so that the leader reads 70 reports and not thousands, would be the next thing to build.
+The cluster of `benchmarks.creep.scale` on the same topology takes 11.6 s, all of it the leader's, with a profile in which no function has a tenth.
+**A wrong guess** was that the other 14 s are the reports of counts, which each node with traffic sends every 2 s. With such reports from 2,324 nodes added, they took 0.14 of the leader's thread at rest, and the drain no longer.
+What that cluster lacks is the leader's shell: 70 connections to controllers, the store, the collector, and 23 busy cores beside it. On a real `kestrel` with 30 tenants no part of that shell had over a tenth of the leader either.
 
 ## At rest
 
