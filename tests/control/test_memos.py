@@ -26,9 +26,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import dump_service
 from tasuki.p4c import has_p4c
 from tasuki.rollout import Compiled, CompileJob
-from tasuki.split import ALL_PASSES, Limits
-from tasuki.split.analysis import analyse
-from tasuki.split.naming import names_of_array_users, with_names
+from tasuki.split import Limits, search
 from tasuki.values.memo import Memos, leave, recall, take_what_was_left, without_memo
 from tasuki.workload import FAMILIES, RMT, clos
 from tasuki.workload.families import FamilyTenant
@@ -121,6 +119,12 @@ def test_a_memo_misses_no_slight_edit():
     assert "does not fit" in refused
 
 
+def begin_ahead(document: dict, last: Compiled, limits: Limits = LIMITS) -> None:
+    begin_compiling(
+        "a", json.dumps(document).encode(), "", last.blobs[last.build.split], limits, OUT_OF_TIME_S
+    )
+
+
 @pytest.mark.parametrize("family", ["modular", "tangled", "chains"])
 def test_a_head_start_changes_no_result_even_if_it_was_for_another_document(family):
     if FAMILIES[family].needs_p4c and not has_p4c():
@@ -131,7 +135,7 @@ def test_a_head_start_changes_no_result_even_if_it_was_for_another_document(fami
         expected = compiled(document, last)
         for begun in (document, edits[0], edits[-1]):
             with memos.of("a"):
-                begin_compiling("a", json.dumps(begun).encode(), "", last.blobs[last.build.split])
+                begin_ahead(begun, last)
             with memos.of("a"):
                 is_equal = compiled(document, last) == expected
             assert is_equal
@@ -143,24 +147,26 @@ def test_a_head_start_is_not_used_for_a_slightly_different_document():
     last = compiled(versions[0], None)
     for begun, document in pairwise(versions):
         with memos.of("a"):
-            begin_compiling("a", json.dumps(begun).encode(), "", last.blobs[last.build.split])
+            begin_ahead(begun, last)
         with memos.of("a"):
             is_equal = compiled(document, last) == compiled_without_a_memo(document, last)
         assert is_equal
 
 
-def test_an_edit_uses_up_its_head_start():
-    (document,), memos = documents("modular", 1), Memos(1 << 30)
+@pytest.mark.parametrize(
+    ("supposed", "searches"), [(LIMITS, 0), (replace(LIMITS, max_segments=40), 1)], ids=["same", "other"]
+)
+def test_an_edit_uses_up_its_head_start_if_that_had_the_same_limits(monkeypatch, supposed, searches):
+    (document,), memos, solved, solve = documents("modular", 1), Memos(1 << 30), [], search.solve
     last = compiled(document, None)
     document["program"]["pipelines"][0]["tables"][0]["max_size"] += 1
     with memos.of("a"):
-        begin_compiling("a", json.dumps(document).encode(), last.build.source, last.blobs[last.build.split])
-    with memos.of("a"):
-        request = read_request("a", json.dumps(document).encode())
-        program = with_names(request.load_program(), names_of_array_users(request.load_program()))
-        (first, ahead_s), (second, again_s) = analyse(program, ALL_PASSES), analyse(program, ALL_PASSES)
-    assert ahead_s > 0 == again_s
-    assert first is not second
+        begin_ahead(document, last, supposed)
+    monkeypatch.setattr(search, "solve", lambda *given, **more: solved.append(1) or solve(*given, **more))
+    for expected in (searches, searches + 1):
+        with memos.of("a"):
+            compiled(document, last)
+        assert len(solved) == expected
 
 
 def test_an_edit_of_entries_compiles_no_segment_again():

@@ -20,7 +20,7 @@ from tasuki.split.result import (
     SplitSegment,
     ValueOnCut,
 )
-from tasuki.split.splitter import analyse_ahead, segment_entries, sharding_for, split
+from tasuki.split.splitter import search_ahead, segment_entries, sharding_for, split
 from tasuki.split.unsupported import with_omissions
 
 __all__ = [
@@ -37,9 +37,9 @@ __all__ = [
     "Split",
     "SplitSegment",
     "ValueOnCut",
-    "analyse_ahead",
     "dependency_graph",
     "names_of_array_users",
+    "search_ahead",
     "segment_entries",
     "sharding_for",
     "split",

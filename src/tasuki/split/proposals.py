@@ -15,8 +15,16 @@ from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.split import search
-from tasuki.split.analysis import analyse
-from tasuki.split.carry import Abstraction, SegmentPart, WorstPacket, parts_of, renamed_node, witness_of
+from tasuki.split.carry import (
+    Abstraction,
+    SegmentPart,
+    WorstPacket,
+    abstract,
+    parts_of,
+    renamed_node,
+    witness_of,
+)
+from tasuki.split.dataflow import lower
 from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation
 from tasuki.split.packaging import SplitWriter, plain_split
@@ -41,6 +49,9 @@ _UNSHARED_FACTOR = 4
 
 
 _FEW_BYTES = 8
+
+
+_MEMORY_FOR_A_TERM_BYTES = 2000
 
 
 _MISLED_BY_BYTES = 24
@@ -86,6 +97,7 @@ class SplitProposal:
     explain: Callable[[], WorstCut]
     replays_the_parser: bool
     draft: Callable[[Mapping[int, SplitSegment]], Split]
+    memory_bytes: int = 0
 
 
 def propose_compiled(
@@ -138,8 +150,7 @@ class SearchingCompiler:
         mapper: Mapper,
     ) -> None:
         at_first_s = left_s()
-        abstraction, ahead_s = analyse(program, passes)
-        self._abstraction = abstraction
+        abstraction = self._abstraction = abstract(lower(program), passes)
         self._isolation, laid_out = isolation, cache(partial(parts_of, abstraction, layouts={}))
         self._parts: Callable[[_Segments], list[SegmentPart]] = lambda segments: laid_out(
             isolation.with_directories_last(segments, abstraction.problem)
@@ -152,7 +163,7 @@ class SearchingCompiler:
         )
         self._witnesses: list[WorstPacket] = []
         self._mapper = mapper
-        self._left_s: Callable[[], float] = lambda: left_s() - ahead_s
+        self._left_s = left_s
         self.improves, self.was_misled = improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
@@ -187,6 +198,7 @@ class SearchingCompiler:
             lambda: worst_compiled_cut(abstraction, best),
             replays_the_parser=True,
             draft=lambda earlier: writer.draft([*map(earlier.get, outlines)]),
+            memory_bytes=_MEMORY_FOR_A_TERM_BYTES * abstraction.flow.terms.count,
         )
 
     def _measure(self, solution: search.Solution) -> int:

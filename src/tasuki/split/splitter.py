@@ -8,7 +8,7 @@ the plain split carries the fabric's jumbo frames, the plain split is chosen.
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from tasuki import p4
 from tasuki.entries.banks import dump_bank
@@ -25,7 +25,7 @@ from tasuki.shards import (
     with_groups_untied,
 )
 from tasuki.split import search
-from tasuki.split.analysis import leave_analysis, verified
+from tasuki.split.analysis import as_memo_input, verified
 from tasuki.split.forking import Isolation, cannot_fork, forked
 from tasuki.split.naming import names_of_array_users, stable_names, with_names
 from tasuki.split.packaging import segment_of
@@ -50,6 +50,7 @@ from tasuki.split.shard_refusals import of_the_source, refuse_by_size
 from tasuki.split.verifier import verify_segment, without_unused_arrays
 from tasuki.system.collector import collector_paused
 from tasuki.system.side_by_side import Mapper, one_by_one
+from tasuki.values.memo import leave, take_what_was_left
 
 _LEAST_PLAIN_BYTES = 1
 
@@ -141,13 +142,60 @@ def split(
     return replace(completed(found), sharding=sharding)
 
 
-def analyse_ahead(program: p4.Program, previous: Split, clock: Callable[[], float]) -> None:
-    """Leave in the memo what an edit's `split` will probably begin with. That changes no result."""
-    memo = memo_of(previous)
-    if memo.start and not (previous.sharding or _reserved_names(program) or verified(program)):
-        passes = ALL_PASSES if memo.parks else ALL_PASSES - {"park"}
-        with collector_paused():
-            leave_analysis(with_names(program, names_of_array_users(program)), passes, clock)
+def search_ahead(
+    program: p4.Program,
+    limits: Limits,
+    previous: Split,
+    *,
+    time_limit_s: float,
+    clock: Callable[[], float],
+    mapper: Mapper = one_by_one,
+) -> None:
+    """Do an edit's search, and leave the result in the memo. `split` takes it if it would do the same."""
+    budget_bytes, memo = limits.carried_budget_bytes - p4.envelope_bytes(program), memo_of(previous)
+    if not memo.start or previous.sharding or budget_bytes < 0 or sharding_for(program, limits, previous):
+        return
+    if _reserved_names(program) or verified(program):
+        return
+    named = with_names(program, names_of_array_users(program))
+    question = _Search(named, replace(limits, carried_budget_bytes=budget_bytes), memo, time_limit_s)
+    with collector_paused():
+        answer = question.run(clock, clock() + time_limit_s, mapper)
+    leave(
+        question.as_memo_input(), answer, size_bytes=0 if isinstance(answer, Refusal) else answer.memory_bytes
+    )
+
+
+class _Search(NamedTuple):
+    """All that the compiler's proposal depends on."""
+
+    program: p4.Program
+    limits: Limits
+    memo: SearchMemo
+    time_limit_s: float
+    steered: Sequence[str] = ()
+    seed: int = 0
+    improve: bool = False
+    solver: Solver = "default"
+    passes: frozenset[Pass] = ALL_PASSES
+
+    def as_memo_input(self) -> object:
+        return as_memo_input(self.program), self[1:]
+
+    def run(self, clock: Callable[[], float], deadline_s: float, mapper: Mapper) -> SplitProposal | Refusal:
+        limits = self.limits
+        compiler_for = partial(
+            SearchingCompiler,
+            self.program,
+            solve=partial(search.solve, limits=limits, clock=clock, seed=self.seed, solver=self.solver),
+            left_s=lambda: deadline_s - clock(),
+            improves=self.improve,
+            isolation=Isolation(self.steered, limits.model),
+            mapper=mapper,
+        )
+        return _or_refusal(
+            partial(propose_compiled, compiler_for, self.passes, self.memo, limits.carried_budget_bytes)
+        )
 
 
 def sharding_for(
@@ -270,18 +318,11 @@ def _split(
         judge.send_draft(same, memo)
         if same and not needs_the_search and isinstance(kept := judge.decide(same), Split):
             return kept
-        solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
-        compiler_for = partial(
-            SearchingCompiler,
-            program,
-            solve=solve,
-            left_s=lambda: deadline_s - clock(),
-            improves=improve,
-            isolation=Isolation(steered, limits.model),
-            mapper=judge.mapper,
+        question = _Search(
+            program, limits, memo, time_limit_s, tuple(steered), seed, improve, solver, frozenset(passes)
         )
-        compiled = _or_refusal(
-            partial(propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
+        compiled = take_what_was_left(question.as_memo_input()) or question.run(
+            clock, deadline_s, judge.mapper
         )
         judge.send_draft(compiled, memo)
         if solver != "default" or needs_the_search:

@@ -58,7 +58,7 @@ from tasuki.split import (
     tables_left_out,
     with_omissions,
 )
-from tasuki.system.side_by_side import one_by_one, side_by_side
+from tasuki.system.side_by_side import Mapper, one_by_one, side_by_side
 from tasuki.trial import VersionSandbox
 from tasuki.values.digests import digest
 from tasuki.values.memo import recall, without_memo
@@ -368,8 +368,6 @@ def _split(
             return previous
     if job.room_left and (reasons := memory_faults(program, copies, *job.room_left)):
         return Refusal(reasons)
-    segments = previous.segments if previous else ()
-    is_dear = sum(len(each.program) for each in segments) > len(segments) * _WORTH_A_FORK_BYTES
     return split(
         program,
         job.limits,
@@ -382,11 +380,15 @@ def _split(
         sharding=sharding_for(program, job.limits, None if job.improve else previous, registers, steers=True),
         renames_statements=True,
         on_draft=on_draft,
-        mapper=partial(side_by_side, fewest_items=_WORTH_FORKS_SEGMENTS)
-        if on_draft and is_dear
-        else one_by_one,
+        mapper=mapper_for_an_edit_of(previous) if on_draft and previous else one_by_one,
         on_tried=targets.note,
     )
+
+
+def mapper_for_an_edit_of(previous: Split) -> Mapper:
+    segments = previous.segments
+    is_dear = sum(len(each.program) for each in segments) > len(segments) * _WORTH_A_FORK_BYTES
+    return partial(side_by_side, fewest_items=_WORTH_FORKS_SEGMENTS) if is_dear else one_by_one
 
 
 def _is_up_to_date(job: CompileJob, source: str) -> bool:

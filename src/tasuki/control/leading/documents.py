@@ -20,16 +20,38 @@ from tasuki.entries import ContentsView
 from tasuki.entries.large_files import StoredDocument
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason, Refusal
+from tasuki.place import first_limits
 from tasuki.rollout import (
     Compiled,
     CompileJob,
     Deployment,
     Draft,
+    Situation,
     State,
 )
 from tasuki.rollout.model.inheritance import Inheritance
+from tasuki.split import Limits
 from tasuki.store import LeaderTerm
 from tasuki.writes import KeptEntries
+
+
+@dataclass(frozen=True, slots=True)
+class _EarlySearch:
+    """A head start on an edit's search, which supposes the last version's limits and the program as sent."""
+
+    work: HeadStart
+    last_split: str
+    limits: Limits
+    sent: ParsedRequest | None = None
+
+    def is_for(self, job: CompileJob, request: ParsedRequest) -> bool:
+        """Say whether it is worth waiting for. The compiler checks exactly whether its result may be used."""
+        if self.sent is None or (self.sent.program, self.sent.key_changes) != (
+            request.program,
+            request.key_changes,
+        ):
+            return False
+        return job.limits == self.limits and [build.split for build in job.earlier[-1:]] == [self.last_split]
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,19 +77,20 @@ class EditDocument:
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     revise: "Callable[[EditDocument, Compiled], Awaitable[EditDocument | None]] | None" = None
     trial: "Callable[[EditDocument], Awaitable[object]] | None" = None
-    head_start: HeadStart | None = None
+    head_start: _EarlySearch | None = None
     saved_inheritance: Inheritance | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class Documents:
-    """For one leader's term. `state` gives the state in force."""
+    """For one leader's term. `state` gives the state in force, and `situation` the latest situation."""
 
     term: LeaderTerm
     blobs: Blobs
     workers: Workers
     target_compiler: TargetCompiler
     state: Callable[[], State]
+    situation: Callable[[], Situation]
 
     async def read(self, name: str, body: bytes, tenant: str | None) -> EditDocument:
         """Parse a deployment's document in a worker, where it can harm only its sender's share."""
@@ -82,16 +105,22 @@ class Documents:
         head_start = await self._head_start(known, sent, tenant) if known else None
         reading = partial(read_sent_request, name, sent, earlier)
         request, plain = await self.workers.run(reading, tenant, deployment=known.id if known else None)
-        return replace(await self._document(plain or cast(bytes, sent), request), head_start=head_start)
+        document = await self._document(plain or cast(bytes, sent), request)
+        return replace(document, head_start=head_start and replace(head_start, sent=request))
 
     async def _head_start(
         self, known: Deployment, sent: bytes | Path, tenant: str | None
-    ) -> HeadStart | None:
+    ) -> _EarlySearch | None:
         builds = [release.build for release in self.state().releases_of(known)]
         if isinstance(sent, Path) or not builds or not (last_split := self.blobs.cached(builds[-1].split)):
             return None
-        job = partial(begin_compiling, known.name, sent, builds[-1].source, last_split)
-        return self.workers.head_start(job, tenant, known.id)
+        last, now = builds[-1], self.situation()
+        limits = first_limits(now.network, last.chain.service, now.switches_to_avoid())
+        job = partial(
+            begin_compiling, known.name, sent, last.source, last_split, limits, now.policy.edit_search_s
+        )
+        work = self.workers.head_start(job, tenant, known.id)
+        return work and _EarlySearch(work, last.split, limits)
 
     async def read_amended(self, original: EditDocument, body: bytes, tenant: str | None) -> EditDocument:
         """Parse a document that has the rows of the `original`. The store may not have the rows yet."""
@@ -125,8 +154,8 @@ class Documents:
                 document = await self.read(job.name, await self.blobs.get(job.document), tenant)
                 build = job.own_build or job.earlier[-1]
                 document = replace(document, kept=same_entries(build, await self.blobs.get(build.catalog)))
-        if document.head_start:
-            await document.head_start.hand_over()
+        if document.head_start and document.head_start.is_for(job, document.request):
+            await document.head_start.work.hand_over()
         takes_a_draft = job.takes_a_draft
         while True:
             compiling = partial(

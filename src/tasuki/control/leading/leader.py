@@ -142,7 +142,9 @@ class Leader:
         self.churn = Churn()
         self.watches = Watches()
         self.target_compiler = settings.target_compiler
-        self.documents = Documents(term, self.blobs, workers, self.target_compiler, lambda: self.state)
+        self.documents = Documents(
+            term, self.blobs, workers, self.target_compiler, lambda: self.state, self.situation
+        )
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
         self._reconciler = Reconciler(

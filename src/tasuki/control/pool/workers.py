@@ -116,7 +116,7 @@ class Workers:
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
         )
         self._prompt_tenants: set[str] = set()
-        self._tenants_ahead: set[str | None] = set()
+        self._askers_ahead: set[str] = set()
         self._is_closed = False
         self._has_failed_to_start = False
         self._start_up_to("prompt split", self._prompt_splitters)
@@ -199,15 +199,18 @@ class Workers:
         return await self._in_turn("split", [*share, self._splitting[is_urgent]], split)
 
     def head_start(self, job: Callable[[], None], tenant: str | None, deployment: str) -> HeadStart | None:
-        """Begin a job that only fills a memo, if it leaves a splitter idle. A tenant has one at a time."""
+        """Begin a job that only fills a memo, if it leaves a splitter idle.
+
+        A tenant has one at a time, and the operator one for each deployment.
+        """
         kind: Kind = "prompt split" if self._prompt_splitters else "split"
-        if self._is_closed or tenant in self._tenants_ahead or len(self._idle[kind]) <= 1:
+        owner, asker = (tenant, deployment), tenant or deployment
+        if self._is_closed or asker in self._askers_ahead or len(self._idle[kind]) <= 1:
             return None
-        owner = tenant, deployment
         member = self._take_for(owner, kind)
         work = self._background(self._run_on(member, partial(_with_memo, owner, job)))
-        self._tenants_ahead.add(tenant)
-        work.add_done_callback(lambda _: self._tenants_ahead.remove(tenant))
+        self._askers_ahead.add(asker)
+        work.add_done_callback(lambda _: self._askers_ahead.remove(asker))
         return HeadStart(member, owner, work)
 
     async def work_on(self, job: SituationJob) -> Any:
