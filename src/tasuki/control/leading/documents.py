@@ -46,10 +46,8 @@ class _EarlySearch:
 
     def is_for(self, job: CompileJob, request: ParsedRequest) -> bool:
         """Say whether it is worth waiting for. The compiler checks exactly whether its result may be used."""
-        if self.sent is None or (self.sent.program, self.sent.key_changes) != (
-            request.program,
-            request.key_changes,
-        ):
+        sent = self.sent
+        if sent is None or sent.program != request.program or sent.key_changes != request.key_changes:
             return False
         return job.limits == self.limits and [build.split for build in job.earlier[-1:]] == [self.last_split]
 
@@ -120,7 +118,7 @@ class Documents:
             begin_compiling, known.name, sent, last.source, last_split, limits, now.policy.edit_search_s
         )
         work = self.workers.head_start(job, tenant, known.id)
-        return work and _EarlySearch(work, last.split, limits)
+        return _EarlySearch(work, last.split, limits) if work else None
 
     async def read_amended(self, original: EditDocument, body: bytes, tenant: str | None) -> EditDocument:
         """Parse a document that has the rows of the `original`. The store may not have the rows yet."""

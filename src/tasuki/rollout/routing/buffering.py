@@ -17,6 +17,8 @@ import dataclasses
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 from functools import cache, partial
+from itertools import compress
+from operator import not_
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -414,9 +416,7 @@ def _groups_without_hops(
     last_segment = len(release.chain.segments) - 1
     for node, entries in routing.entries.items():
         for index, entry in enumerate(entries):
-            for group, hops in entry.groups.items():
-                if hops:
-                    continue
+            for group in compress(entry.groups, map(not_, entry.groups.values())):
                 match entry.action:
                     case Ingress(port=port):
                         yield BufferingGroup(node, index, group, Run(0, port))
