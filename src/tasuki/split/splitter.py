@@ -158,7 +158,7 @@ def search_ahead(
     if _reserved_names(program) or verified(program):
         return
     named = with_names(program, names_of_array_users(program))
-    question = _Search(named, replace(limits, carried_budget_bytes=budget_bytes), memo, time_limit_s)
+    question = _SearchInputs(named, replace(limits, carried_budget_bytes=budget_bytes), memo, time_limit_s)
     with collector_paused():
         answer = question.run(clock, clock() + time_limit_s, mapper)
     leave(
@@ -166,7 +166,7 @@ def search_ahead(
     )
 
 
-class _Search(NamedTuple):
+class _SearchInputs(NamedTuple):
     """All that the compiler's proposal depends on."""
 
     program: p4.Program
@@ -318,7 +318,7 @@ def _split(
         judge.send_draft(same, memo)
         if same and not needs_the_search and isinstance(kept := judge.decide(same), Split):
             return kept
-        question = _Search(
+        question = _SearchInputs(
             program, limits, memo, time_limit_s, tuple(steered), seed, improve, solver, frozenset(passes)
         )
         compiled = take_what_was_left(question.as_memo_input()) or question.run(
