@@ -46,10 +46,15 @@ class _EarlySearch:
 
     def is_for(self, job: CompileJob, request: ParsedRequest) -> bool:
         """Say whether it is worth waiting for. The compiler checks exactly whether its result may be used."""
-        sent = self.sent
-        if sent is None or sent.program != request.program or sent.key_changes != request.key_changes:
+        if self.sent is None or _program_of(self.sent) != _program_of(request):
             return False
         return job.limits == self.limits and [build.split for build in job.earlier[-1:]] == [self.last_split]
+
+
+def _program_of(request: ParsedRequest) -> object:
+    """Return its program, with the key changes of the tables that are still there."""
+    gone = set(request.removed_counters.values())
+    return request.program, {name: each for name, each in request.key_changes.items() if name not in gone}
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,7 +128,8 @@ class Documents:
     async def read_amended(self, original: EditDocument, body: bytes, tenant: str | None) -> EditDocument:
         """Parse a document that has the rows of the `original`. The store may not have the rows yet."""
         request = await self.workers.run(partial(read_request, original.request.name, body), tenant)
-        return await self._document(body, replace(request, row_texts=original.request.row_texts))
+        amended = await self._document(body, replace(request, row_texts=original.request.row_texts))
+        return replace(amended, head_start=original.head_start)
 
     async def _document(self, body: bytes, request: ParsedRequest) -> EditDocument:
         texts = {name: held or await self.blobs.get(name) for name, held in request.row_texts.items()}
