@@ -13,6 +13,7 @@ from tasuki.place import (
 from tasuki.rollout.counts.losses import is_hit
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.state import State
@@ -41,6 +42,15 @@ def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reas
     return ()
 
 
+def avoidable_harm(situation: Situation, generation: Generation) -> tuple[Reason, ...]:
+    """List what a generation's routes cost, but for the flows of racks that are down with their switches."""
+    routing, release = generation.routing, situation.state.release(generation.release)
+    if release and routing.stranded:
+        routing = release.excusing(routing, situation.lost_with_their_switches(release))
+    return harm(NO_ROUTES, routing)
+
+
+@cached_while_alive
 def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
     """List the pairs of ports that have a path on the old routes, and none on the new.
 

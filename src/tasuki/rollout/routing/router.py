@@ -31,6 +31,7 @@ from tasuki.rollout.routing.harms import (
     are_hand_overs_moot,
     harm,
     new_pairs_at_lost_racks,
+    pairs_at,
     severed_racks,
     unrouted_hand_overs,
     worsened_links,
@@ -45,6 +46,7 @@ from tasuki.rollout.view.route_orders import CouldGain
 from tasuki.rollout.view.situation import Situation
 
 MOST_BYTECODE_PPS = 10_000
+_PAIRS_IN_A_PIECE = 1024
 
 
 def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generation) -> Routing:
@@ -63,6 +65,8 @@ def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generati
         moot = unrouted_hand_overs(routing)
         routing = replace(routing, warnings=tuple(each for each in routing.warnings if each not in moot))
     excused = new_pairs_at_lost_racks(situation, serving, coming)
+    if serving and routing.stranded:  # No routes of the serving release would have a path for these either.
+        excused |= pairs_at(serving, situation.silent_endpoints())
     return replace(routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused))
 
 
@@ -228,7 +232,7 @@ class Router:
         if isinstance(first_tags, Refusal):
             return first_tags
         invited = situation.silent_endpoints().intersection(routing.entries)
-        routing = _with_silent_ports_stranded(routing, release, invited)
+        routing = yield from _with_silent_ports_stranded(routing, release, invited)
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
         is_makeshift = bool(borrows_from or job.without_bypasses)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
@@ -417,12 +421,16 @@ def _has_leave_to_drop(state: State, deployment: Deployment) -> bool:
     return bool(state.may_drop()) or (current is not None and current.has_leave_to_drop)
 
 
-def _with_silent_ports_stranded(routing: Routing, release: Release, silent: frozenset[str]) -> Routing:
+def _with_silent_ports_stranded(
+    routing: Routing, release: Release, silent: frozenset[str]
+) -> Procedure[Routing]:
     """List the flows of silent endpoints as stranded. They have routes, but for now no path."""
     if not silent:
         return routing
     stranded = {reason.subjects[0]: reason for reason in routing.stranded}
-    for reason in pairs_without_an_endpoint(release.chain, silent):
+    for count, reason in enumerate(pairs_without_an_endpoint(release.chain, silent), 1):
+        if count % _PAIRS_IN_A_PIECE == 0:
+            yield ForSlice()
         if stranded.setdefault(reason.subjects[0], reason).subjects[1:]:  # It was only about some shards.
             stranded[reason.subjects[0]] = reason
     return replace(routing, stranded=tuple(stranded.values()))
