@@ -166,7 +166,7 @@ def test_a_new_generation_does_not_open_a_full_window(rack):
     assert len(rack.arrived) == SPARE_PACKETS
 
 
-@pytest.mark.parametrize(("is_overloaded", "urgency"), [(False, 7), (True, 0)])
+@pytest.mark.parametrize(("is_overloaded", "urgency"), [(False, 4), (True, 0)])
 def test_a_lane_that_is_far_behind_is_urgent_until_it_is_shed(rack, is_overloaded, urgency):
     rack.fall_behind()
     rack.offer(20 * BURST)

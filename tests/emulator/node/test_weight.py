@@ -31,7 +31,7 @@ while os.getpriority(os.PRIO_PROCESS, 0) == usual:
     far.send(frames.ALIVE_FRAME)
 """
 ON_AN_URGENT_LANE = """
-probe = frames.LEASE_HEAD.pack(1, 1, 7 * frames.URGENCY_UNIT, 0, 1, 1, False, False)
+probe = frames.LEASE_HEAD.pack(1, 1, 4 * frames.URGENCY_UNIT, 0, 1, 1, False, False)
 while os.getpriority(os.PRIO_PROCESS, 0) == usual:
     far.send(frames.HEADER.pack(frames.LEASE, len(probe)) + probe)
     time.sleep(0.1)

@@ -18,8 +18,8 @@ enum { MOST_PARTS = 64, MOST_HOPS = 1024, MOST_UNSENT_BYTES = 4 << 20 };
 
 /* The top bits of a probe's `group` are its lane's *urgency*, which rises by one for each `DELAY_STEP_S` that the lane is
  * behind. It only weighs the nodes on the lane's way: see weight.c. A switch passes the whole field on, and back. */
-enum { URGENCY_SHIFT = 13, MOST_URGENCY = 7 };
-static const double DELAY_STEP_S = 0.25;
+enum { URGENCY_SHIFT = 13 };
+static const double DELAY_STEP_S = 0.35;
 
 /* `LEASE_HEAD` in tasuki.emulator.datapath.frames. A probe's `flag` is `ends_here`, and a reply's `is_granted`. */
 typedef struct __attribute__((packed)) {

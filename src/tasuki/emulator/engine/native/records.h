@@ -213,6 +213,7 @@ PyObject *shed_excess_of_batch(PyObject *module, PyObject *arguments);
 PyObject *sort_batch_by_marks(PyObject *module, PyObject *arguments);
 
 /* weight.c */
+enum { MOST_URGENCY = 4 };
 PyObject *weigh_by_cpu_use(PyObject *module, PyObject *arguments);
 void follow_cpu_use(double now); /* This and the next are for a datapath's thread. */
 void note_urgency(int urgency, double now);

@@ -17,13 +17,12 @@
 /* A node that takes `USUAL_CORES` or less keeps its niceness. Each step of niceness is worth a quarter more. The
  * heaviest nodes stay behind the control plane and the traffic generator. */
 static const double WINDOW_S = 0.25, USUAL_CORES = 0.03, STEP_WEIGHT = 1.25;
-enum { MOST_STEPS = 8 };
+enum { MOST_STEPS = 10 };
 /* A rack goes ahead of a switch that takes as much. Windows slow down what switches must do, but a rack must read all that
  * its hosts send, and no probe sees what waits for it to deliver. */
 static const double RACKS_WEIGHT = 4;
-enum { MOST_STEPS_OF_A_RACK = 10 };
-/* Urgency takes a node so far beyond those limits. It lasts for two periods of probes, and a little more. */
-enum { MOST_FURTHER_STEPS = 4 };
+/* Urgency is added in full, so that heavy nodes stay ahead of light ones when all lanes are behind. It lasts for two
+ * periods of probes, and a little more. */
 static const double URGENT_FOR_S = 0.5;
 
 /* Only a process that is one node is weighed, so one thread uses these. It is `steps` ahead of its usual niceness. */
@@ -43,7 +42,7 @@ PyObject *weigh_by_cpu_use(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 void note_urgency(int of_a_lane, double now) {
     if (is_weighed && (of_a_lane >= urgency || now > urgent_until))
-        urgency = of_a_lane, urgent_until = now + URGENT_FOR_S;
+        urgency = Py_MIN(of_a_lane, MOST_URGENCY), urgent_until = now + URGENT_FOR_S;
 }
 
 void follow_cpu_use(double now) {
@@ -53,9 +52,7 @@ void follow_cpu_use(double now) {
     clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
     const double cpu_s = used.tv_sec + used.tv_nsec * 1e-9, cores = (cpu_s - measured_cpu_s) / (now - measured_at);
     const double weight = fmax(cores / USUAL_CORES * (is_a_rack ? RACKS_WEIGHT : 1), 1);
-    const int most_steps = is_a_rack ? MOST_STEPS_OF_A_RACK : MOST_STEPS;
-    const int steps_for_use = fmin(log(weight) / log(STEP_WEIGHT), most_steps);
-    const int due_steps = Py_MIN(steps_for_use + (now > urgent_until ? 0 : urgency), most_steps + MOST_FURTHER_STEPS);
+    const int due_steps = fmin(log(weight) / log(STEP_WEIGHT), MOST_STEPS) + (now > urgent_until ? 0 : urgency);
     measured_at = now, measured_cpu_s = cpu_s;
     if (due_steps == steps)
         return;
