@@ -52,6 +52,12 @@ def become_host() -> None:
     os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
 
 
+def share_the_main_threads_weight() -> None:
+    """For a node's thread that packets wait for. Each thread has its own niceness, and a node's varies."""
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, os.getpriority(os.PRIO_PROCESS, os.getpid()))
+
+
 def available_cores() -> int:
     """Counts the cores that this process may use. A container may be given less time than it can see."""
     cores = len(os.sched_getaffinity(0))

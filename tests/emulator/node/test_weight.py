@@ -36,6 +36,17 @@ while os.getpriority(os.PRIO_PROCESS, 0) == usual:
     far.send(frames.HEADER.pack(frames.LEASE, len(probe)) + probe)
     time.sleep(0.1)
 """
+SYNCER = """
+import os, queue
+from tasuki.emulator.node.register_log.syncer import Syncer
+
+seen = queue.Queue()
+syncer = Syncer(lambda: seen.put(os.nice(0)))
+syncer.start()
+changed = os.nice(1)
+os.eventfd_write(syncer.signals.wanted, 1)
+print(seen.get() - changed)
+"""
 
 
 def may_lower_niceness():
@@ -51,3 +62,8 @@ def test_a_node_goes_ahead_while_it_is_busy_or_its_lane_is_behind_and_then_back(
     command = [sys.executable, "-c", NODE.format(work=work)]
     node = subprocess.run(command, capture_output=True, check=True, timeout=PATIENCE_S)
     assert node.stdout == b"ahead\n"
+
+
+def test_the_thread_that_syncs_for_gates_has_its_nodes_weight():
+    node = subprocess.run([sys.executable, "-c", SYNCER], capture_output=True, check=True, timeout=PATIENCE_S)
+    assert node.stdout == b"0\n"

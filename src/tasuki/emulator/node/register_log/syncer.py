@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable
 
 from tasuki.forwarding.fast_path import SyncSignals
+from tasuki.system.priorities import share_the_main_threads_weight
 
 EVERYTHING = (1 << 64) - 1
 """The position that lets every lot out."""
@@ -54,6 +55,7 @@ class Syncer:
     def _serve(self, signals: SyncSignals) -> None:
         while os.eventfd_read(signals.wanted) and self.signals:
             self.was_wanted = True
+            share_the_main_threads_weight()
             self._sync()
         with self._lock:
             os.close(signals.wanted)
