@@ -25,7 +25,7 @@ TimeoutStopSec=15min
 # The supervisor restarts a process that the kernel has killed for memory. The others must not end with it.
 OOMPolicy=continue
 # Lets the control plane go before the switches when cores are short.
-LimitNICE=-15
+LimitNICE=-19
 # Every switch is a process, with threads, and a socket for each link.
 TasksMax=infinity
 LimitNOFILE=524288

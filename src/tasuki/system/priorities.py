@@ -15,7 +15,8 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-_CONTROL_AHEAD_BY = 19
+# The second is all that a systemd unit of 0.7.0 allows, and is still ahead of every node.
+_CONTROL_AHEAD_BY = (19, 15)
 _NODES_BEHIND_BY = 5
 # A busy node that is behind goes up to 14 ahead of an idle one: see emulator/engine/native/weight.c.
 _HOSTS_AHEAD_BY = 15
@@ -29,10 +30,10 @@ _kept_cores: set[int] = set()
 
 def go_before_nodes() -> int:
     """For a process of the control plane. Gives what a node that it starts must pass to `become_node`."""
-    try:
-        return os.nice(0) - os.nice(-_CONTROL_AHEAD_BY)
-    except PermissionError:
-        return _NODES_BEHIND_BY
+    for ahead_by in _CONTROL_AHEAD_BY:
+        with contextlib.suppress(PermissionError):
+            return os.nice(0) - os.nice(-ahead_by)
+    return _NODES_BEHIND_BY
 
 
 def become_node(behind_by: int) -> None:
