@@ -6,9 +6,9 @@ from tasuki.emulator.device.sharing import GAP_WHEN_SCARCE_S, LONGEST_GAP_S, Sha
 from tasuki.system.memory import share_in_use
 
 
-def turns_in_an_hour(*, is_scarce: bool, is_busy: bool = False) -> list[int]:
+def turns_in_an_hour(*, is_scarce: bool) -> list[int]:
     gaps = SharingGaps()
-    return [now_s for now_s in range(3600) if gaps.take_turn(now_s, is_scarce=is_scarce, is_busy=is_busy)]
+    return [now_s for now_s in range(3600) if gaps.take_turn(now_s, lambda: is_scarce)]
 
 
 def test_it_shares_at_once_and_then_ever_more_rarely():
@@ -21,11 +21,6 @@ def test_it_shares_at_once_and_then_ever_more_rarely():
 
 def test_it_stays_frequent_while_memory_is_scarce():
     assert {b - a for a, b in pairwise(turns_in_an_hour(is_scarce=True))} == {GAP_WHEN_SCARCE_S}
-
-
-def test_a_busy_machine_gives_its_cores_to_that_only_for_scarce_memory():
-    assert not turns_in_an_hour(is_scarce=False, is_busy=True)
-    assert turns_in_an_hour(is_scarce=True, is_busy=True) == turns_in_an_hour(is_scarce=True)
 
 
 def test_some_of_this_machines_memory_is_in_use():

@@ -2,14 +2,12 @@
 
 That costs about as much as the change did, and the next change copies many of the pages again. But a node's
 first changes, which run most code for the first time, leave twice as many as later ones. So a node does it
-once its changes have paused, and ever more rarely. With routes it also waits while its machine is busy, since
-packets then need the cores. It waits for neither if the machine is running out of memory.
+once its changes have paused, and ever more rarely, unless its machine is running out of memory.
 """
 
 import asyncio
 import contextlib
 import math
-import os
 import time
 from collections.abc import Callable
 
@@ -21,7 +19,6 @@ LONGEST_GAP_S = 300.0
 GAP_WHEN_SCARCE_S = 10.0
 _GAP_GROWTH = 4
 _SCARCE_FROM = 0.4
-_BUSY_FROM_THREADS = (os.cpu_count() or 1) / 2
 
 
 class SharingGaps:
@@ -30,11 +27,10 @@ class SharingGaps:
     def __init__(self) -> None:
         self._shared_s, self._gap_s = -math.inf, QUIET_S
 
-    def take_turn(self, now_s: float, *, is_scarce: bool, is_busy: bool) -> bool:
+    def take_turn(self, now_s: float, is_scarce: Callable[[], bool]) -> bool:
         """Say whether the pages are to be shared now."""
         waited_s = now_s - self._shared_s
-        is_due = waited_s >= GAP_WHEN_SCARCE_S if is_scarce else waited_s >= self._gap_s and not is_busy
-        if is_due:
+        if is_due := waited_s >= self._gap_s or (waited_s >= GAP_WHEN_SCARCE_S and is_scarce()):
             self._shared_s, self._gap_s = now_s, min(_GAP_GROWTH * self._gap_s, LONGEST_GAP_S)
         return is_due
 
@@ -42,8 +38,7 @@ class SharingGaps:
 class PageSharing:
     """Keeps a timer only from a change until the pages are shared. A node's start counts as a change."""
 
-    def __init__(self, has_routes: Callable[[], bool]) -> None:
-        self._has_routes = has_routes
+    def __init__(self) -> None:
         self._gaps = SharingGaps()
         self._look_later()
 
@@ -59,9 +54,7 @@ class PageSharing:
 
     def _look(self) -> None:
         with contextlib.suppress(OSError):  # The node is out of descriptors. Its next change tries again.
-            is_scarce = share_in_use() >= _SCARCE_FROM
-            is_busy = self._has_routes() and os.getloadavg()[0] >= _BUSY_FROM_THREADS
-            if self._gaps.take_turn(time.monotonic(), is_scarce=is_scarce, is_busy=is_busy):
+            if self._gaps.take_turn(time.monotonic(), lambda: share_in_use() >= _SCARCE_FROM):
                 shared_heap.share_again()
             else:
                 self._look_later()

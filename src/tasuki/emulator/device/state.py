@@ -120,7 +120,7 @@ class Device:
         self._outage: asyncio.Task[None] | None = None
         self._compiling: asyncio.Task[DeviceTables] | None = None
         self._prepared_banks = PreparedBanks()
-        self._page_sharing = PageSharing(lambda: bool(self.routes))
+        self._page_sharing = PageSharing()
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
