@@ -1,0 +1,68 @@
+# Three million packets a second beside stalled cores
+
+**The question.** Why is traffic shed when a few cores stall, and what do [the changes](../decisions/sharing-a-shortage.md) gain?
+
+A *stall* is a real-time process that spins for 30 ms on a core drawn at random, and then draws the next. Stalls began when all deployments were live. Each pair of commits ran in turn, on 32 virtual EPYC cores whose host stole time too.
+
+```
+tasuki workload kestrel load --edits 10 --seed SEED
+python -m benchmarks.packets.line_rate load --store etcd --pps 3000000 --seconds 30 --edits 10 --drain random --breakdown
+```
+
+No packet was wrong or unexplained in any run.
+
+## Before: three stalls, seed 70120
+
+| | cores stolen | lost | busy cores, with the stalls | edits: median; slowest of 10 | drain | delay: median; 99% |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 7.5 | 33% | 19.3 | 5.5; 20.0 s | 25.8 s | 624; 23,727 ms |
+| b093a66b | 4.3 | 4.9% | 23.8 | 2.0; 3.9 s | 12.7 s | 185; 4,988 ms |
+| 0.7.0 | 3.9 | 2.6% | 24.0 | 1.6; 3.7 s | 6.8 s | 78; 4,194 ms |
+| b093a66b | 3.2 | 0.7% | 24.4 | 1.9; 3.8 s | 9.8 s | 66; 2,097 ms |
+| 0.7.0 | 0.3 | 0 | 24.5 | 1.0; 2.7 s | 5.3 s | 39; 623 ms |
+| b093a66b | 0 | 0 | 23.8 | 0.9; 2.3 s | 5.9 s | 39; 441 ms |
+
+Loss follows the stolen cores, and not the commit. Three stalls alone cost nothing.
+
+| b093a66b, in the 10 s from the drain's start: cores computing / in the kernel / threads waiting | none stolen | 3.1 stolen |
+|---|---|---|
+| switches' datapaths | 10.6 / 1.7 / 29 | 12.0 / 1.9 / 85 |
+| racks' datapaths | 0.8 / 1.6 / 5 | 0.8 / 1.8 / 9 |
+| nodes' Python | 2.9 / 0.6 / 19 | 3.5 / 0.9 / 35 |
+| generator | 0.9 / 1.2 / 1 | 1.0 / 1.3 / 2 |
+| control plane, without most workers | 1.4 / 0.3 / 2 | 1.7 / 0.4 / 2 |
+
+A thread's time includes some of what is stolen while it runs. Disks took 2%. The limit is 13 cores, [as counted before](where-the-time-goes-at-three-million.md).
+
+## Six stalls, seed 90311
+
+This fills the machine. de55e8e6 has the faster CRC, gates that wait for the disk, and nodes that share their pages again. 38eedcbb adds the first version of urgency, and batches of 80 ms.
+
+| | cores stolen | lost | edits: median; slowest | drain | delay: median; 99% |
+|---|---|---|---|---|---|
+| de55e8e6 | 2.4 | 27.5% | 2.7; 6.4 s | 16.1 s | 441; 23,727 ms |
+| 38eedcbb | 1.4 | 13.4% | 3.0; 4.5 s | 18.6 s | 624; 9,976 ms |
+| de55e8e6 | 1.3 | 13.7% | 2.0; 4.2 s | 13.2 s | 371; 8,389 ms |
+| 38eedcbb | 0.1 | 6.2% | 2.1; 3.6 s | 12.3 s | 312; 8,389 ms |
+| de55e8e6 | 0.1 | 8.7% | 1.6; 3.2 s | 10.5 s | 262; 7,054 ms |
+| 38eedcbb | 0 | 6.9% | 1.8; 3.2 s | 12.3 s | 371; 5,932 ms |
+
+At like amounts of stolen time the gain is a quarter with none, and nothing with 1.3 cores. These runs showed two more things, which were then changed.
+
+- The largest tenant still lost half of all that was lost, since urgency had a limit that made heavy and light switches equal.
+- The backlog formed in the first 10 s, when nodes' Python took 3.4 to 4 cores, against 1.7 to 3.1 in the runs above. In a profile of `medium`, a fifth of that thread's time went to sharing pages again, which all nodes do 5 s after a rollout.
+  It now waits while traffic is heavy.
+
+## What a packet costs
+
+`medium` at 0.75 Mpps with no edits, sampled by `perf`, as shares of the datapaths' 2.9 cores:
+
+| | share | |
+|---|---|---|
+| the kernel | 26% | Over half is delivering trains to hosts, at about 11 µs each. |
+| copying packets | 15% | Two fifths of that is in hops that only forward. The second copy of a segment's payload is 2% of all, so it stayed. |
+| segments' machine code | 15% | |
+| lookups | 9% | |
+| CRCs in segments | 8% | Each byte waited for the one before. Four lanes now take their bytes in turn. |
+| the hash that picks a lane or a source port | 2% | It now takes four bytes a step. |
+| the rest of the loop | 25% | No function has over 3.5%. |
