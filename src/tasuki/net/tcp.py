@@ -15,6 +15,8 @@ _MOST_ATTEMPTS = 20
 _RETRANSMITS = struct.Struct("2xB")
 # This many retransmissions take at least 1.4 s.
 _MOST_RETRANSMITS = 3
+# The kernel gives an idle connection up after 10 s, which is longer than a busy network's fence time.
+_KEEPALIVE = {socket.TCP_KEEPIDLE: 2, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 8}
 
 
 async def connect(host: str, port: int) -> socket.socket:
@@ -55,6 +57,16 @@ async def _attempt(host: str, port: int) -> socket.socket:
 def _abandon(attempt: asyncio.Task[socket.socket]) -> None:
     if not attempt.cancel() and not attempt.cancelled() and attempt.exception() is None:
         attempt.result().close()
+
+
+def keep_alive(connection: socket.socket) -> None:
+    """Have the kernel end an idle connection whose far end has gone, as behind a cut or in a reboot.
+
+    Otherwise only the next message would find that out, and be lost. A paused process's kernel still answers.
+    """
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in _KEEPALIVE.items():
+        connection.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
 def is_unacknowledged(connection: socket.socket) -> bool:
