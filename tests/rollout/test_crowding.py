@@ -7,12 +7,13 @@ from itertools import permutations
 
 import pytest
 
-from tasuki.fabric import Demand, Port, Refusal, Service, StageUse, pack
-from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
+from tasuki.fabric import Demand, Needs, Port, Refusal, Service, StageUse, TableNeed, pack
+from tasuki.place import Chain, ChainSegment, Network, Occupancy, first_limits, gate, place
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
-from tasuki.rollout import Receipt, RoomJob, SituationJob, intent
+from tasuki.rollout import AdminState, Receipt, RoomJob, SituationJob, intent
+from tasuki.rollout.hardware import departures
 from tasuki.split import split
 from tasuki.workload import clos
 from tests.rollout.scenario import MODEL, Scenario, small_clos
@@ -114,17 +115,22 @@ def packed_in_pairs(blocks: list[int]) -> Scenario:
     return world
 
 
-def drain_a_host_of(world: Scenario, name: str, within_s: float) -> None:
+def drain_a_host_of(world: Scenario, name: str) -> None:
+    """The switch must be claimed at once, and granted as soon as nothing of the old routes keeps it."""
     switch = min(world.leader.state.target(world.deployment(name)).switches)
     world.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
-    world.until(lambda: progress(world).state == "ready", within_s)
+    assert world.situation.admin_state(switch) is AdminState.DRAINING
+    world.until(
+        lambda: departures.may_go(world.situation, switch, departures.Departure.POWER_OFF), within_s=5
+    )
+    world.until(lambda: progress(world).state == "ready", within_s=world.tick_s / 2)
 
 
 def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_room():
     world = packed_in_pairs([9, 3, 6, 6, *[9] * 13])
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
     before = world.deployment("a").serving
-    drain_a_host_of(world, "a", within_s=1.1)  # The others' detours come first.
+    drain_a_host_of(world, "a")
     world.until(
         lambda: (
             len(world.leader.state.current("a").hosts[0]) == 2
@@ -139,7 +145,7 @@ def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_
 def test_a_drain_of_a_crowded_fabric_does_not_wait_for_the_long_search_for_room():
     world = packed_in_pairs([9] * 17)
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
-    drain_a_host_of(world, "a", within_s=1)
+    drain_a_host_of(world, "a")
     world.until(lambda: world.deployment("a").stuck, within_s=9)
     world.expect_nothing_lost()
 
@@ -193,3 +199,17 @@ def test_an_edit_that_just_fits_its_own_hosts_is_placed_whatever_the_order_of_it
     serving = old, place(world.network, old, others)
     placement = place(world.network, new, others, previous=serving, serving=serving)
     assert not gate(world.fabric, new, placement, others, serving=serving)
+
+
+def test_a_carving_counts_the_room_that_the_serving_version_leaves():
+    """Its two hosts and three other switches have room for large pieces, and the rest for small ones."""
+    network, source = Network(clos(pods=6)), program(size=131_072)
+    limits, (one, other, *rest) = first_limits(network, SERVICE), network.switches
+    whole = Chain.of("a", SERVICE, split(source, limits, time_limit_s=0, clock=time.process_time))
+    old = replace(whole, segments=(ChainSegment("a:old", Needs((TableNeed("t", 200, 0),))),))
+    serving = old, place(network, old, Occupancy(), avoid=frozenset(rest))
+    stages = dict.fromkeys(rest, (StageUse(4, 70),) * 12)
+    stages |= dict.fromkeys((one, other, *rest[:3]), (StageUse(4, 62),) * 12)
+    site = Site(network, whole, Occupancy(stages=stages), serving=serving)
+    scrap = plan_carving(site, limits.model, spares_idle_switches=False).scrap
+    assert scrap.totals.sram_blocks > 12 * 10
