@@ -9,7 +9,7 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_overlap import SLOW
-from tests.rollout.test_partitions import cut_off, heal, idle, is_live
+from tests.rollout.test_partitions import cut_off, first_switch, heal, idle, is_live
 
 
 def with_a_rack_on_a_silent_machine() -> Scenario:
@@ -68,9 +68,25 @@ def test_a_step_for_one_edit_does_not_look_at_a_deployment_that_buffers_for_a_si
 def test_steps_that_look_at_all_leave_time_for_others_if_they_are_slow():
     situation, focus = Scenario().situation, Focus()
     focus.of_step(situation)
-    focus.note_finished_step(situation.now_s, took_s=DEFAULT_POLICY.tick_s)
+    focus.note_finished_step(situation, took_s=DEFAULT_POLICY.tick_s)
     assert focus.of_step(replace(situation, now_s=situation.now_s + 2 * DEFAULT_POLICY.tick_s)) is not None
-    assert focus.of_step(replace(situation, now_s=situation.now_s + 5 * DEFAULT_POLICY.tick_s)) is None
+    assert focus.of_step(replace(situation, now_s=situation.now_s + 6 * DEFAULT_POLICY.tick_s)) is None
+
+
+def test_a_slow_leader_looks_at_all_for_a_lost_node_and_not_for_each_report_of_a_dead_link():
+    cluster, focus = Scenario(small_clos(pods=3)), Focus()
+    cluster.deploy("a", "x", racks=(0, 2))
+    at_one_moment = cluster.now_s
+    focus.of_step(cluster.situation)
+    focus.note_finished_step(cluster.situation, took_s=DEFAULT_POLICY.tick_s)
+    rack = min(cluster.fabric.endpoints)
+    with cluster.stalled():
+        cluster.wiring.cut.add(frozenset((rack, first_switch(cluster.leader.state.current("a"), rack))))
+        cluster.until(lambda: cluster.situation.observed.troubled)
+        assert focus.of_step(replace(cluster.situation, now_s=at_one_moment)) == {"a"}
+        cluster.wiring.kill(rack)
+        cluster.until(lambda: cluster.situation.observed.down)
+        assert focus.of_step(replace(cluster.situation, now_s=at_one_moment)) is None
 
 
 def in_an_outage_beside_a_silent_pod() -> tuple[Scenario, Generation | None]:

@@ -76,8 +76,7 @@ class Focus:
     """One leader's record of which deployments its next step must look at."""
 
     def __init__(self) -> None:
-        self._ticked_s = self._mishap_s = -math.inf
-        self._tick_took_s = 0.0
+        self._ticked_s = self._rested_s = self._mishap_s = -math.inf
         self._seen_mishaps: int | None = None
         self._waiting: list[str] = []
         self._last: tuple[Situation, Mapping[str, ReleasePlan]] | None = None
@@ -87,22 +86,28 @@ class Focus:
         self._seen_mishaps = None
 
     def next_tick_s(self, policy: Policy) -> float:
-        """Return when a step is due that looks beyond the woken deployments.
+        """Return when a step is due that looks beyond the woken deployments."""
+        return max(self._ticked_s + policy.tick_s, self._rested_s)
 
-        If such steps take longer than a tick, every step would be one, and an edit would wait for each.
-        """
-        rest_s = min(policy.steps_between_retries * self._tick_took_s, policy.slow_step_s)
-        return self._ticked_s + max(policy.tick_s, rest_s)
+    def note_finished_step(self, situation: Situation, took_s: float) -> None:
+        """Rest after a wide step. If those are slow, every step would be one, and edits wait for each."""
+        if situation.now_s == self._ticked_s:
+            policy = situation.policy
+            rest_s = min(policy.steps_between_retries * took_s, policy.slow_step_s)
+            self._rested_s = situation.now_s + took_s + rest_s
 
-    def note_finished_step(self, began_s: float, took_s: float) -> None:
-        if began_s == self._ticked_s:
-            self._tick_took_s = took_s
+    def _has_a_mishap_to_see(self, before: Situation, now: Situation) -> bool:
+        """During a rest only nodes that go or come count. Other mishaps wake their own deployments."""
+        if self._seen_mishaps is None or not before.now_s <= now.now_s < self._rested_s:
+            return now.observed.mishaps != self._seen_mishaps
+        old, new = before.observed, now.observed
+        return (old.down.keys(), old.dead) != (new.down.keys(), new.dead)
 
     def of_step(self, situation: Situation) -> frozenset[str] | None:
         """Return the deployments for a step that begins now, or None for all."""
         policy, now_s = situation.policy, situation.now_s
         last, self._last = self._last, (situation, plans_of(situation.state))
-        if last is None or situation.observed.mishaps != self._seen_mishaps:
+        if last is None or self._has_a_mishap_to_see(last[0], situation):
             self._seen_mishaps, self._mishap_s = situation.observed.mishaps, now_s
         elif self._ticked_s <= now_s < self.next_tick_s(policy):
             await_each_other = (

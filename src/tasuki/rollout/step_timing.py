@@ -49,7 +49,7 @@ class StepTiming:
     def note_finished_step(self, situation: Situation, took_s: float) -> None:
         """Shorten the allowance only after a step that put no slow work off, or that work would never end."""
         self._step_took_s = took_s
-        self._focus.note_finished_step(situation.now_s, took_s)
+        self._focus.note_finished_step(situation, took_s)
         if situation.memory.could_wait_s == situation.now_s and not situation.memory.are_claims_put_off:
             self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
 
