@@ -12,11 +12,11 @@ that a failed search is not repeated in vain, and that the lease does not depend
 | [A process vouches for a busy leader.](../bugs/leader-stalls/a-busy-leader-was-deposed.md) | No speed. A full collection of garbage took 7.3 s, and 3.4 s of silence depose. |
 | [A read looks only at its own losses.](../bugs/leader-stalls/status-reads-slow-a-leader-that-is-behind.md) | Not timed. |
 | [A failed search waits for what it named.](../bugs/leader-stalls/hopeless-searches-never-backed-off.md) | Nothing on this workload, where no search fails. |
-| [A flaw that only one switch can mend voids no order.](../bugs/planner/a-detour-was-renewed-for-any-return.md) | Discarded routings fell from a fifth of all to between 1% and 6%. |
+| [A flaw that only one switch can mend voids no order.](../bugs/planner/a-detour-was-renewed-for-any-return.md) | Discarded routings fell from a fifth of all to between 1% and 12%. |
 | A switch is claimed carefully only once a detour has been refused, and not because an overtaken edit gave it back. | In 60 edits, steps waited for 0 s and not 2.6, and the longest took 0.9 s and not 2.2. |
 | An edit pays 0.12 hops for each node of the routes that it would detour, and not 0.02. | 16,300 nodes of generations for 60 edits, and not 21,100. The median fell from 18 to 13.5 s. |
 | Steps lay more routes as the backlog grows (`Policy.backlog_for_larger_steps`). | 14% less of the thread for each node of a generation. The longest step grew from 1.0 to 1.7 s. |
-| Free tags are a bitmap for each node (`routing/tags.py`), and not a walk of its generations. | From 4.5% of the thread to 2%. |
+| Free tags are a bitmap for each node (`routing/tags.py`), and not a walk of its generations. | From 4.5% of the thread to 1.5%. |
 | One running sum of all charges, and ports and demand indexed once for each chain. Indexes of keepers, of laggards and of exits. | Not timed apart. Each was 1% to 3%. |
 | A rehearsal checks a light detour only on the busy links. | From 17.9 to 6.5 core-s of the placers for a wave's admission. It ended no sooner, since the thread was the limit. |
 | Upkeep waits 5 s after a crowd. | Not timed: the model seeks no better splits. In a real run such moves began just before the next wave's arrivals. |

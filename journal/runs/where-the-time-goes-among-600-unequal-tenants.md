@@ -9,7 +9,7 @@ The copies take a little over half of all SRAM. Half of the programs are tangled
 With the tables of the outside generator's `throng` unchanged, the copies need about 105% of all SRAM, so that workload can never be all live.
 
 Real nodes for a quarter of it fill four cores. So most figures are from *the model*: `benchmarks.creep`, with real splits and real workers side by side, and nodes that obey at once.
-Its clock moves by the leader's processor time, and gives each worker a core. It has no HTTP, store, traffic or counts, so its times are lower bounds. In a small real run those parts took a third of the thread.
+Its clock moves by the leader's processor time, and gives each worker a core. It has no HTTP, store, traffic or counts, so its times are lower bounds. In a small real run those parts took up to half of the thread.
 Each figure is one run on a busy machine, where processor times differ by a fifth from run to run.
 
 ## First deployments, in the model
