@@ -24,3 +24,5 @@ It vouches for a thread that runs or waits for a core, whatever the thread is ru
 Each orchestrator has one more small process, which reads one key four times a second.
 
 **Not mended.** The full collection still stops the leader for those seconds, once or twice while hundreds of tenants arrive, and then every 10 to 20 minutes.
+
+**On a real cluster** with etcd, a leader that was made to spend 11 s in one call in C kept its term. Paused afterwards, it was replaced in 3.5 s. That is one run, on a build with a signal handler added for it.
