@@ -40,4 +40,4 @@ So waiting packets are still not swept during a slow rehearsal.
 - **That waiting for workers was the bottleneck.** It was 15% to 23% of a late wave. The thread's own work was the rest.
 - **That a hot spot would show with wide tenants.** Once their routes were no longer square in the ports, the profile was as flat as before.
 - **Taking reports that hold only counts less often.** By a small real run, they may take a third of the thread under traffic. But the age of counts is a promise, and its budget has no slack.
-- **Fewer scans of young objects.** They take 4% of a real leader, since the health checks' HTTP client makes a few cycles each second, and any garbage turns the scans on. To ignore a few cycles would let those that hold a request's body pile up unseen.
+- **Fewer scans of young objects.** They take 4% to 7% of a real leader, since the health checks' HTTP client makes a few cycles each second, and any garbage turns the scans on. To ignore a few cycles would let those that hold a request's body pile up unseen.

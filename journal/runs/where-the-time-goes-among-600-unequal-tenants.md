@@ -8,9 +8,37 @@ The independent workload that showed 531 live after seven minutes is not ours. T
 The copies take a little over half of all SRAM. Half of the programs are tangled, five tenants make half of the edits, and a third of the edits rename tables, reorder them or rewrite the program.
 With the tables of the outside generator's `throng` unchanged, the copies need about 105% of all SRAM, so that workload can never be all live.
 
-Real nodes for a quarter of it fill four cores. So most figures are from *the model*: `benchmarks.creep`, with real splits and real workers side by side, and nodes that obey at once.
+Real nodes for a quarter of it fill four cores. So the figures for all ten waves are from *the model*: `benchmarks.creep`, with real splits and real workers side by side, and nodes that obey at once.
 Its clock moves by the leader's processor time, and gives each worker a core. It has no HTTP, store, traffic or counts, so its times are lower bounds. In a small real run those parts took up to half of the thread.
 Each figure is one run on a busy machine, where processor times differ by a fifth from run to run.
+
+## With real processes
+
+On 32 EPYC cores with etcd and three orchestrators, on a fresh seed. The two commits ran in turn, three times each, beside a sampling profiler. There was time only for the first waves: **no real run has reached 600 tenants.**
+
+| | before (`b093a66b`) | after |
+|---|---|---|
+| wave 1, s | 8.5, 6.2, 6.2 | 8.3, 8.1, 7.5 |
+| wave 2 | 12.9, 9.2, 7.5 | 7.7, 7.9, 6.6 |
+| wave 3 | 12.3, 12.0, 10.8 | 7.9, 6.6, 6.3 |
+| wave 4 | none of it live when the run was cut, at 42 s | 8.8, 8.0, 8.5 |
+| wave 5 | | 19.9, 18.2, 17.0 |
+| live | 180 after 42 s | 300 after 59, 55 and 52 s |
+| stolen, core-s | 143, 0.4, 0.4 | 3.5, 0.6, 0.8 |
+| then 50 edits at five a second, under 1,000 packets a second | not run | a median of 14, 16 and 13 s; 36, 37 and 32 were live when the run was cut, at 22 s |
+
+The first wave is about 1.5 s slower than it was on a quiet host, probably because its switches now wait for the last arrival. The runs were cut short, so their packets were not judged.
+In the one run whose table was printed, the leader kept its term, the orchestrators' main threads used 47 s of 59 in the waves and 22 s of 22 in the edits, and the machine was half idle.
+
+| the leader's thread in those edits, one run | share |
+|---|---|
+| steps, of which half takes reports in | 22% |
+| hearing reports | 16% |
+| configs | 13% |
+| scans of young objects | 7% |
+| workers' answers | 5% |
+| polls | 4% |
+| the rest, of which the profile's summary did not name most | 33% |
 
 ## First deployments, in the model
 
