@@ -64,6 +64,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [Trying an edit's segments side by side](decisions/trials-side-by-side.md)
 - [A head start for an edit](decisions/a-head-start-for-an-edit.md)
 - [Drafts](decisions/drafts.md)
+- [The slowest edit](decisions/the-slowest-edit.md)
 - [Fitting freeRtr](decisions/fitting-freertr.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)
 - [Families of programs](decisions/families-of-programs.md)
@@ -89,6 +90,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [A stalled rollout gives way](decisions/a-stalled-rollout-gives-way.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
+- [Routes of many ports](decisions/routes-of-many-ports.md)
 - [What creeps over a day of edits](decisions/what-creeps.md)
 - [A whole workload by the deadline](decisions/a-plan-by-the-deadline.md)
 - [Outlasting a machine](decisions/outlasting-a-machine.md)
@@ -109,6 +111,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
 - [One planner among 600 tenants](decisions/one-planner-among-600-tenants.md)
+- [The leader among 600 unequal tenants](decisions/the-leader-among-unequal-tenants.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [Owners of deployments](decisions/owners-of-deployments.md), *built, and not kept*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
@@ -147,7 +150,8 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
 - [A witness for the register log](decisions/a-witness-for-the-register-log.md)
 - [A lone holder's log is its follower](decisions/a-lone-holders-log-is-its-follower.md)
-- [Receipts that wait for the disk](decisions/receipts-that-wait-for-the-disk.md), *built, and not kept*
+- [Receipts that wait for the disk](decisions/receipts-that-wait-for-the-disk.md), *superseded*
+- [Gates that wait for the disk](decisions/gates-that-wait-for-the-disk.md)
 
 ### Failures
 
@@ -171,7 +175,8 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [Who speaks for a store member that is moving](decisions/who-speaks-for-a-moving-member.md)
 - [What a backup may give](decisions/what-a-backup-may-give.md)
 - [What fills the store](decisions/what-fills-the-store.md)
-- [A second copy of SQLite's log](decisions/a-second-copy-of-sqlites-log.md)
+- [A second copy of SQLite's log](decisions/a-second-copy-of-sqlites-log.md), *superseded*
+- [A second SQLite database](decisions/a-second-sqlite-database.md)
 - [The age of counts comes from the reports that they came from](decisions/the-age-of-counts.md)
 
 ### The emulator
@@ -195,10 +200,12 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [A packet costs no more when the machine is behind](decisions/backlogs-stay-native.md)
 - [The backlog of a slow way waits at its rack](decisions/a-window-for-each-lane.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
+- [Sharing a shortage of cores](decisions/sharing-a-shortage.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
 - [Rows stay in the leader, and give way to edits](decisions/rows-stay-in-the-leader.md)
 - [What a switch process weighs](decisions/memory-of-a-switch.md)
+- [Nodes share their parent's pages again](decisions/sharing-pages-again.md)
 - [Starting 1,600 processes](decisions/starting-1600-processes.md)
 - [A source port for each flow](decisions/a-source-port-for-each-flow.md)
 
@@ -216,6 +223,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [Whose a kept datagram is](decisions/whose-a-kept-datagram-is.md)
 - [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
 - [A machine that was given up, and returns](decisions/a-given-up-machine-returns.md)
+- [A machine's going and coming as one event](decisions/a-machine-that-returns.md)
 - [What shows that a neighbour is running](decisions/signs-that-a-neighbour-runs.md)
 - [A price for each change of machine](decisions/changes-of-machine.md)
 - [Adding and removing machines](decisions/adding-and-removing-machines.md)
@@ -270,6 +278,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [What durable state costs under load](runs/what-durable-state-costs-under-load.md)
 - [A fourth review of changed tests, and of the arguments for limits](runs/a-fourth-review-of-changed-tests.md)
 - [A fifth review of changed fault tests](runs/a-fifth-review-of-changed-tests.md)
+- [A sixth review of changed tests, and of the arguments for open bugs](runs/a-sixth-review-of-changed-tests.md)
 - [The loosened tests of 0.5.0](runs/the-loosened-tests-of-0.5.0.md)
 - [Opening the state of earlier releases](runs/opening-the-state-of-earlier-releases.md)
 - [A stricter promise check](runs/a-stricter-promise-check.md)
@@ -321,6 +330,11 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [The promise check on 0.7.0](runs/the-promise-check-on-0.7.0.md)
 - [Outside checks of 0.7.0](runs/outside-checks-of-0.7.0.md)
 - [What the fixes after 0.7.0 cost at 3 million packets a second](runs/what-the-fixes-after-0.7.0-cost.md)
+- [Three million packets a second beside stalled cores](runs/beside-stalled-cores.md)
+- [Where the slowest edit waits](runs/where-the-slowest-edit-waits.md)
+- [Where the time goes among 600 unequal tenants](runs/where-the-time-goes-among-600-unequal-tenants.md)
+- [`giant` on one machine](runs/giant-on-one-machine.md)
+- [A machine that is away for a while](runs/a-machine-that-is-away.md)
 
 ## Bugs
 
@@ -351,25 +365,21 @@ The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.
 
 [known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
-- [A loss of power on the only machine undoes a second of register writes](decisions/receipts-that-wait-for-the-disk.md)
-- [Damage to SQLite's own file loses changes](decisions/a-second-copy-of-sqlites-log.md)
+- [A loss of power while a disk stalls undoes register writes](decisions/gates-that-wait-for-the-disk.md#the-argument-for-what-is-left)
+- [Damage to both of SQLite's copies, or a disk that is set back, loses changes](decisions/a-second-sqlite-database.md#what-is-left)
 - [A very late repeat that tells no age is made twice](bugs/repeated-requests/a-late-repeat-was-made-twice.md)
 - [An enum's member that no code names is renumbered in silence](bugs/entries-and-cells/an-enum-renumbered-behind-a-const.md)
-- [A removed machine can lead if its name was used again](bugs/operations/a-removed-machine-took-the-lead.md)
+- [On stock switches a register can meet a flow out of order](bugs/stock-switches/a-register-can-meet-a-flow-out-of-order.md)
 - [A guard can undo an edit whose traffic ends by itself](decisions/what-a-guard-may-conclude.md)
 - [A stalled disk stops a register's switch](bugs/overload/a-stalled-disk-stopped-flows-with-a-backup.md)
 - [Large edits take minutes on crowded stock switches](bugs/stock-switches/a-large-edit-stalled-other-tenants.md)
-- [One lost shard drops the packets of all the others](bugs/buffering/a-lost-shard-stops-the-other-shards.md)
-- [A cut in one direction loses packets that are sent long after it](bugs/buffering/a-one-way-cut-loses-later-packets.md)
-- [A blocked drain makes a restart drop what it would have buffered](bugs/buffering/a-blocked-drain-ends-buffering.md)
 - [Planned work can still leave a deployment without a backup](decisions/one-set-of-rules-for-backups.md)
 - [A silent rack of a wide deployment holds the leader for seconds](bugs/overload/a-wide-deployments-failure-stalled-the-leader.md)
-- [A reader keeps a damaged log from being mended](bugs/store/a-reader-kept-a-damaged-log-from-being-mended.md)
 - [Planned work can take a register's last arbiter](bugs/planner/a-drain-takes-the-last-arbiter.md)
 - [A paused relay is awaited at each crossing](bugs/planner/a-paused-relay-is-awaited-at-each-crossing.md)
-- [A clock that was behind for a moment ends tokens early](bugs/access/a-clock-that-was-behind-ended-tokens.md)
-- [Reading the status slows a leader that is behind](bugs/leader-stalls/status-reads-slow-a-leader-that-is-behind.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
+- [Packets on their way to a wait are resumed a flip too late](bugs/packet-order/packets-on-their-way-to-a-wait-are-resumed-late.md)
+- [A full collection of garbage stops a large leader, and one that spins is replaced late](bugs/leader-stalls/a-busy-leader-was-deposed.md)
 - [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)

@@ -59,3 +59,9 @@ and no search for a better split while four edits are on their way.
 That looks like a gain in time and none in faults. It also takes placers from machines of 8 to 16 cores, where its cost to ordinary edits was not measured.
 
 Splits are still not kept for the next leader. After a blackout, the waiting edits' splits took each new leader 10 to 15 s on these cores.
+
+## Terms that are shorter than one try
+
+A drain's obstacle is the result of one search, which dies with its leader. If no term lasts that long, nobody ever knows it, and `overdue` is true.
+
+Checked by a model that did not write it: **it is no proof.** It holds only while a search stores no progress, and ends with its leader.

@@ -20,6 +20,12 @@ It holds on every cluster, not only on one machine: machines share power too, an
 **A stalled disk.** After 0.5 s a gate stops waiting, and none waits until the disk has finished a sync. So a loss now takes a stall and a loss of power together. The wait cannot be much longer,
 since a crash loses the packets at a gate, and a failure may cost only those of the last second. To wait for good would drop packets that have a path.
 
+## The argument for what is left
+
+While a disk takes nothing, a packet that shows a write either waits, and is dropped once buffers fill, or leaves with no durable copy. So "no drop with a path" and "no shown write is undone" cannot both hold.
+
+Checked by a model that did not write it: **it holds where the members share one disk.** It does not where the standby is on another machine, whose disk could serve while the owner's stalls. There the loss stays only because that was not built.
+
 ## What a sync costs
 
 Processor time of one write of 16 kB after a sleep, in µs, on ext4 and a virtual disk:

@@ -40,6 +40,9 @@ whole train (`UDP_SEGMENT`), so a datagram with an open VNI would carry any othe
 runs for every datagram. What it drops, the kernel counts as overflow, so it cuts a datagram to nothing instead. The price
 is that those are counted as `malformed`, under no deployment.
 
+Loopback stays open because a UDP datagram does not carry its user, its socket may be closed before it can be looked up, and a filter by user needs `CAP_NET_ADMIN`.
+Checked by a model that did not write it: **it holds only for a cluster without that right**, and only while hosts send plain UDP to a shared loopback. As root, a filter would end the bug.
+
 ## Tenants' documents
 
 Four bodies of 63 MiB of `{}` took the leader to 6.5 GB. A cap on what the leader decodes stops that one, but not a

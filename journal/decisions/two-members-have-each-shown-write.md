@@ -57,3 +57,9 @@ The longest gap in a flow of 500 packets a second when its owner is killed, in m
 - That a rack leaves no owner alone. The simulator's new rule, that no write is shown uncopied, failed two of its fixed seeds. Their histories changed before they were traced.
   By reading, a rack is now tried when entries are short for a switch, and a standby that is cut off counts as a silent one does.
   Two of 900 fresh seeds then showed an owner that reached no node at all, and answered a controller's writes. Such writes now wait.
+
+## A silent standby, and the loss of the other two
+
+With no leader and a silent standby, the only members in reach are the owner and the arbiter. If they share a machine, either one pause stops the flows, or shown writes are on one machine. With a leader, a new standby ends that.
+
+Checked by a model that did not write it: **it holds only if every node outside that machine is silent.** Otherwise a fourth member, named beforehand, could take the writes with no leader. That is a matter of cost.

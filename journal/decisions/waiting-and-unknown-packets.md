@@ -30,3 +30,10 @@ twice as fast as real nodes do, since age was counted in retries. It is now in s
 A loss is known once its generation is forgotten and no node owes counts. After a source's crash it never is.
 
 Age alone proved too little. A sweep now also needs [an earlier one that found the packet, and its confirmation](../bugs/buffering/returning-controllers-swept-packets-with-a-path.md).
+
+## Packets that move between buffers
+
+`waiting` sums reports of different instants, so it can lack such packets, or count them twice. A cap of `entered` less `delivered` and the drops is unsound: `entered` is up to 2 s older than `delivered`, so under other traffic the cap is below 0.
+Signed counts of what a relocation has sent and received would mend flips, but not a cut that heals. They were not built.
+
+Checked by a model that did not write it: **the argument against the cap holds, and is no proof** that the bug must stay.

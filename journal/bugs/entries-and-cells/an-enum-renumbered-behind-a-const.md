@@ -24,4 +24,8 @@ does for rows. No edit of a family of generated programs, or of the examples, is
 **What stays.** A member that no code names, or only a default action, leaves nothing to see: `tests/p4/test_sites_of_members.py` compiles the pairs. A `const` that is only an array's index is not doubted,
 since moving a counter's index is an ordinary edit and no stored value is involved.
 
+A `const` may also be renamed as its member is renumbered. `x == A` (1) to `x == B` (2) is then the same pair of JSON files as a sound edit that compares with another `const`.
+
+Checked by a model that did not write it: **both arguments hold.** Where the two files are equal, nothing can tell. For the renamed `const` no rule is right for both edits, though a refusal of both would lose no data, as it does for a `const` that keeps its name.
+
 **Tests.** `tests/p4/test_constants.py` has nine ways to use such a `const` and five sound edits. `tests/p4runtime/test_retyped_state.py` has the refusals on a cluster, with a pause and with `keep_entries`.

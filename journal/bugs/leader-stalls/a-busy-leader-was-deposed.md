@@ -23,6 +23,8 @@ It vouches for a thread that runs or waits for a core, whatever the thread is ru
 **Cost.** Nothing but its length tells an endless loop from long work. So a leader that *spins* is replaced after about 18 s, where it was after 3.5. One that is blocked, paused, dead or cut off is replaced as soon as before.
 Each orchestrator has one more small process, which reads one key four times a second.
 
+Checked by a model that did not write it: **the test is looser** for a loop that spins, and as strict for the rest. That only its length tells such a loop from long work holds for a watcher that sees only processor time. One that saw a count of finished steps and collections could tell more.
+
 **Not mended.** The full collection still stops the leader for those seconds, once or twice while hundreds of tenants arrive, and then every 10 to 20 minutes.
 
 **On a real cluster** with etcd, a leader that was made to spend 11 s in one call in C kept its term. Paused afterwards, it was replaced in 3.5 s. That is one run, on a build with a signal handler added for it.

@@ -12,6 +12,7 @@ else a deployment sends takes only idle capacity, so its neighbours lose nothing
 the greatest growth was not chosen: generated programs have a tunnel that only some entries use, and it could refuse demands that fit.
 No rule at admission is right for both: the same program, entries and demand fit a link or overload it, by which packets the hosts then send,
 and a demand does not say that. Going by the entries helps only until the next write.
+Checked by a model that did not write it: **it holds for demands as they are written today.** It does not show that the loss must stay, since a demand could state its growth, or the greatest growth be reserved at the price of refusals.
 
 **Test.** `tests/place/test_growth.py`, whose last test is expected to fail.
 

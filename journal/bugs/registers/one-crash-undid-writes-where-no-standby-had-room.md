@@ -20,4 +20,6 @@ retirement brings new routes. It costs what any rack does as a standby. See `tes
 **Still open.** One machine has every switch with room and every rack, or the way to the other racks lacks route entries. The store then stands in for the second holder's machine.
 To outlast the machine, a write must be outside it before it is shown. No node there can take it within a switch's limits. If packets waited for the store, they would stop whenever
 there is no leader, and stranding them would stop the deployment for good. So the machine's loss cannot be covered without breaking another promise.
-Killed processes now lose nothing: see [One snapshot, and a log on each node](../../decisions/one-snapshot-and-a-log.md). A loss of power could be covered too, by a sync before each gate opens, but each lot of packets would then wait for the disk.
+Killed processes now lose nothing: see [One snapshot, and a log on each node](../../decisions/one-snapshot-and-a-log.md). Nor does a loss of power, since [gates wait for the disk](../../decisions/gates-that-wait-for-the-disk.md).
+
+Checked by a model that did not write it: **the argument is no proof.** A receipt could come from any process on another machine, over the control network, with no leader. Nobody has built that.

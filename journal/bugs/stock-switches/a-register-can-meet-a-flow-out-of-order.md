@@ -13,4 +13,6 @@
 | A mark in the link header | Its 14 bytes have no free field. A shorter generation could mix versions, and a longer header breaks budgets that were accepted. |
 | No backups before a register, so that a lane has one way | Flows would wait for a leader at each failure. Packets that a repair resumes from two switches would still need marks to be sorted. |
 
+Checked by a model that did not write it: **these are costs, and no proof.** A longer header could be used for new versions alone.
+
 **Tests.** `test_what_is_unread_is_not_sent_on…` in `tests/stock_agent/test_markers.py`. One in `tests/stock_agent/test_order.py` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Fix.** The manual says so. To set the count back to 10 would hide three packets that the row did count, and lower a count that had been shown.
 
+Checked by a model that did not write it: the manual's sentence could not hold together with its promise that no shown count falls, so this is a correction and no weaker promise.
+
 **Test.** `test_a_row_that_a_restore_brings_back_has_all_that_it_had_counted` in `tests/p4runtime/test_counters.py`.

@@ -1,6 +1,6 @@
 # A reader kept a damaged log from being mended
 
-**Open.**
+**Mended later**, by [a second database](../../decisions/a-second-sqlite-database.md). What follows was written while it was open.
 
 **Seen.** Another program held a read of `store.db` open for some seconds. The machine crashed, and one bit of the log was flipped. `tasuki up` then refused the store as damaged. With no reader, nothing was lost.
 
@@ -15,6 +15,6 @@
 
 Tasuki's own readers open the same gap, from such a checkpoint until the next whole one.
 
-**Test.** `test_a_damaged_log_loses_no_commit_while_another_program_reads`, in `tests/store/test_lost_file.py`, is expected to fail. It also requires that no wrong value is read.
+**Test.** `test_a_damaged_log_loses_no_commit_while_another_program_reads`, in `tests/store/test_lost_file.py`, which was expected to fail, and now passes.
 
 **Found by.** A model that wrote none of the code.
