@@ -54,7 +54,8 @@ The offered rate was steered to keep all traffic about 0.8 s behind, from an emp
 - **That packets in Python were the feedback.** Their number triples on a full machine, but at 0.6 µs each they take a few tenths of a core. They are mostly a symptom: a receipt that is 0.25 s late sends its holder to Python.
 - **That the window was too short.** It is what limits the lane, but a longer one only moved the queue into the fabric.
 - The first version had seven steps of urgency, and a limit of twelve on the sum. Once all lanes were behind, a switch with 0.09 cores weighed as much as one with 0.27, and the largest tenant still lost 45%.
-  The trials above, and the runs with six stalled cores, are of that version.
+  The trials above, and the runs with six stalled cores, are of that version. In four later trials on crowded cores, the worst over the mean was 2.2, 2.9, 2.9 and 2.4 with the present one,
+  2.2, 2.7, 2.0 and 2.5 with the first, and 3.4, 2.9, 2.0 and 3.8 with none. That does not tell the two apart. The present one sent a third as many packets through Python.
 
 ## What it costs
 

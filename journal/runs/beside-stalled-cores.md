@@ -66,3 +66,5 @@ At like amounts of stolen time the gain is a quarter with none, and nothing with
 | CRCs in segments | 8% | Each byte waited for the one before. Four lanes now take their bytes in turn. |
 | the hash that picks a lane or a source port | 2% | It now takes four bytes a step. |
 | the rest of the loop | 25% | No function has over 3.5%. |
+
+With the faster CRC, a packet's segments took 3.05, 2.13 and 1.98 µs, against 3.24, 2.35 and 2.09. That is `benchmarks.packets.segments` on six tenants of `medium`, in batches of 256, with both builds sharing each of three cores.
