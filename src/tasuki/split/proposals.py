@@ -298,10 +298,7 @@ def _start(
         renamed = partial(renamed_node, tables=renames)
         segments = tuple(tuple(map(renamed, names)) for names in start.segments)
         start = replace(start, segments=segments, repeated=frozenset(map(renamed, start.repeated)))
-    rewritten = edited.intersection(fingerprints).difference(renames.values())
-    return replace(
-        start, edited=edited, seeks_gains=improve, keeps_most=2 * len(rewritten) < len(fingerprints)
-    )
+    return replace(start, edited=edited, seeks_gains=improve)
 
 
 def _renames(old_shapes: Mapping[str, int], shapes: Mapping[str, int]) -> dict[str, str]:

@@ -4,7 +4,6 @@ import msgspec
 import pytest
 
 from tasuki.split.search import SearchUnit, SplitProblem, Start, Value
-from tasuki.split.search.annealing.rounds import AnnealingSearch
 from tests.split.search.problems import check, random_problem, search, ticks
 
 
@@ -53,19 +52,6 @@ def test_a_table_that_outgrows_its_segment_is_moved(seed):
     units[index] = replace(units[index], sram_blocks=60)
     edited = replace(problem, units=tuple(units))
     check(edited, search(edited, start=replace(first.restart, edited=frozenset({f"t{index}"}))))
-
-
-@pytest.mark.parametrize("keeps_most", [True, False])
-def test_an_edit_that_touches_every_segment_starts_from_the_old_cuts_unless_it_rewrites_most(
-    monkeypatch, keeps_most
-):
-    problem, mendings, mend = random_problem(0, 60), [], AnnealingSearch.mend
-    start = search(problem).restart
-    edited = frozenset({"new0", "new1", *(names[0] for names in start.segments)})
-    monkeypatch.setattr(AnnealingSearch, "mend", lambda *given: mendings.append(given) or mend(*given))
-    grown = with_new_feature(problem)
-    check(grown, search(grown, start=replace(start, edited=edited, keeps_most=keeps_most)))
-    assert bool(mendings) == keeps_most
 
 
 @pytest.mark.parametrize("seed", range(10))

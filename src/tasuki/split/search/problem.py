@@ -87,8 +87,6 @@ class Start:
     edited: frozenset[str] = frozenset()
     carried_bytes: int = 0
     seeks_gains: bool = False
-    keeps_most: bool = False
-    """Whether most tables have their old code. The old cuts are then a good start, though all change."""
     packed: frozenset[int] = frozenset()
     """The `UnitGraph.fingerprint` of each segment.
 

@@ -32,8 +32,7 @@ def anneal(graph: UnitGraph, limits: Limits, effort: SearchEffort, start: Start 
         return carve(graph, limits, limits.carving, effort, start)
     if start and start.segments:
         mended = mend(graph, start)
-        is_near = mended.intact or start.keeps_most or any(slot.units for slot in mended.kept)
-        if is_near and len(mended.kept) <= MAX_SLOTS:
+        if len(mended.kept) <= MAX_SLOTS and (mended.intact or any(slot.units for slot in mended.kept)):
             search_near = _for_any_gain if start.seeks_gains else _with_few_changes
             solution = search_near(graph, limits, effort, start, mended)
             if within(limits, solution):
