@@ -43,11 +43,13 @@ Now a table is known under a new name by its keys and size. A wrong pair costs o
 
 | sums over 21 programs, which carried 110 bytes | processor ms | bytes | segments changed |
 |---|---|---|---|
-| half of the tables renamed | 15,436 to 7,507 | 123 to 109 | 92, as before |
-| three renamed | 15,291 to 6,132 | 112 to 110 | 64 to 53 |
+| half of the tables renamed | 15,436 to 9,641 | 123 to 110 | 92 to 93 |
+| three renamed | 15,291 to 8,365 | 112 to 110 | 64 to 53 |
+
+The machine was about 1.3 times slower in the later run, by edits that do the same work in both.
 
 **What failed.** I also had every edit that keeps the code of most tables start from the old cuts, even if it touches every segment. With a sixth of the tables doubled in size, those 21 programs then carried 113 bytes for 120, so I kept it.
-But four such edits of switch.p4 carried 90, 59, 68 and 82 bytes, where a fresh search gave 65, 67, 62 and 62. A fresh search recuts wide cuts thoroughly, and a window does not, which is the likely cause. That rule is gone again. The table was measured with it, and renames alone seldom reach it.
+But four such edits of switch.p4 carried 90, 59, 68 and 82 bytes, where a fresh search gave 65, 67, 62 and 62. A fresh search recuts wide cuts thoroughly, and a window does not, which is the likely cause. That rule is gone again.
 
 A program that is rewritten whole still gets one round of a fresh search, and carries a few bytes more until the background search has had its turn.
 
