@@ -54,4 +54,7 @@ One stateful tenant alone pays in delay. `telemetry` at 100,000 packets a second
 
 - ext4 was shut down with no flush under traffic, three times. No shown write was undone. Before, 150 were.
 - `tests/emulator/datapath/test_syncs.py` runs random edits and cuts, in Python and natively, on disks that sync at random. Each delivered count must be on some disk.
-- 90 fresh seeds of the simulator's `--outages`, whose disks are slow.
+- So it was twelve more times, with one copy and with two, eight of them just after an edit. Each kept exactly the counts that had been shown.
+- The simulator's `--outages` now excuses a loss of power only beside a stalled disk. 36 fresh seeds with such losses pass. With the wait taken out, four of them fail.
+- Three freezes of the file system, of 5 s each, lost no packet. But the register's flows waited them out, as before: a frozen file system stops the node at its mapped ring, and not only its syncs.
+  A ring in `/dev/shm` would now lose no shown write in a restarted container, which had been the reason against it. It would pin 4 MB for each member, and was not built.
