@@ -1,6 +1,7 @@
 import pytest
 
 from tasuki.forwarding.machine.registers.log import Membership
+from tests.simulator.disks import Disk
 from tests.simulator.outages import OutageWorld
 from tests.simulator.promises import BrokenPromiseError
 
@@ -12,6 +13,9 @@ def test_nodes_that_keep_their_disks_lose_writes_only_to_a_reported_loss_of_powe
 
 
 def test_a_log_that_is_trusted_after_a_loss_of_power_is_found(monkeypatch):
+    """Every disk counts as stalled here, so that a loss is allowed and only its report is missing."""
+    monkeypatch.setattr(Disk, "holds_up", lambda *_: False)
+    monkeypatch.setattr(Disk, "is_passed_over", True)
     after_a_crash = Membership.after_a_crash
     monkeypatch.setattr(Membership, "after_a_crash", lambda self, **_: after_a_crash(self, is_log_whole=True))
     with pytest.raises(BrokenPromiseError, match="not reported"):
