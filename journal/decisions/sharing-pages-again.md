@@ -28,7 +28,7 @@ A node runs 600 to 1,700 functions, whose code is 0.2 to 0.7 MB, and lies on 1.8
 | **Dropping the copies that differ only in words that do not matter** | Chosen. [`system/shared_heap.py`](../../src/tasuki/system/shared_heap.py) says why no program can tell. |
 
 The parent keeps its small objects in one range, which it then maps from a file in memory. The objects in it are never freed, so their counts do not matter. No later object is put there, so it has no holes to fill.
-On 3.11 the interpreter's specialised instructions are dropped too, or every function that had run eight times would keep its page. On later versions only the counts are: it compiles for 3.12 and 3.13, and no cluster was run on those.
+On 3.11 the interpreter's specialised instructions are dropped too, or every function that had run eight times would keep its page. On later versions only the counts are. The tests of the heap pass on 3.12 and 3.13, and two tests of whole clusters on 3.13.
 
 ## What each part gains
 
@@ -49,7 +49,7 @@ Controllers kept the whole fabric, twice, only to log its name. On `giant` they 
 
 It takes 2 ms, and 2 ms for each MB, and the next use of a page is a fault. A report touches 2.6 MB of pages, a config 4.5 MB, and a first config or load 7 MB.
 Doing it every 2 s doubled the processor time of a drain of `medium`, from 14 to 30 s. So a node does it once no change has come for 5 s: at once the first time, then after 20 s, 80 s, and every 5 minutes.
-Reports alone never cause it. A node also waits while its machine carries so many packets that batches are at their longest. The first version did not: all nodes of a rollout came due together, and took 1 to 1.5 cores at 3 Mpps. The load average was tried as that signal, and lags by a minute.
+Reports alone never cause it. A node also waits while its machine carries so many packets that batches are at their longest. The first version did not: all nodes of a rollout came due together, and took 1 to 1.5 cores at 3 Mpps. The load average would be a worse signal, since it lags by a minute.
 While more than 40% of the machine's memory is in use, the gap is 10 s whatever the load. `kestrel` on 128 GB stays below that share.
 
 **The cost.** In a drain of `medium` just after its start, giving back took 0.4 s and page faults 1.1 s, of 9.8 s that the nodes' Python used. Some of those faults were there before. Each release of memory in a node also takes one more comparison.
