@@ -1,6 +1,11 @@
+import os
 import resource
 
 import pytest
+
+# Otherwise gRPC starts a thread in each fork of a process that has used it. A loader's fork closes that
+# thread's descriptors, and the thread then aborts it.
+os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
 
 
 def pytest_configure():
