@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import sqlite3
 from contextlib import closing, nullcontext
@@ -12,6 +13,7 @@ from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store import open_store
 from tasuki.store.backends import sqlite_copy
 from tasuki.store.backends.interface import KeyRange, StoreWrite
+from tasuki.store.backends.sqlite_file import LOG_BYTES
 
 
 @pytest.mark.parametrize("lost", ["store.db*", "store.db", "store.db-wal"])
@@ -58,10 +60,13 @@ async def crash_after(tmp_path, *values):
 
 def harm_file(file, harm):
     content = file.read_bytes()
-    if harm == "flipped":
+    is_the_mark = file.name.endswith("-mark")  # It has only a number, after four bytes of checksum.
+    if harm == "flipped" and is_the_mark:
+        file.write_bytes(content[:5] + bytes([content[5] ^ 1]) + content[6:])
+    elif harm == "flipped":
         file.write_bytes(content.replace(b"precious", b"Precious"))
     elif harm == "cut":
-        file.write_bytes(content[: content.index(b"precious")])
+        file.write_bytes(content[: 5 if is_the_mark else content.index(b"precious")])
     elif harm == "deleted":
         file.unlink()
 
@@ -73,11 +78,12 @@ def inspect(folder):
 
 @pytest.mark.parametrize("is_inspected", [False, True])
 @pytest.mark.parametrize("harm", ["flipped", "cut", "deleted"])
-@pytest.mark.parametrize("file", ["store.db-wal", "store.db-copy-wal"])
+@pytest.mark.parametrize("file", ["store.db-wal", "store.db-copy-wal", "store.db-mark"])
 @pytest.mark.parametrize("earlier_writes", [1, 12])
 async def test_one_damaged_log_loses_no_commit(tmp_path, earlier_writes, file, harm, is_inspected):
     values = [*(os.urandom(200_000) for _ in range(earlier_writes)), b"precious", b"last"]
     crashed = await crash_after(tmp_path, *values)
+    assert (crashed / "store.db-copy-wal").stat().st_size <= LOG_BYTES
     harm_file(crashed / file, harm)
     if is_inspected:
         inspect(crashed)
@@ -111,13 +117,14 @@ async def test_the_changes_of_one_store_are_not_made_in_another(tmp_path):
             await store.get("key1")
 
 
-@pytest.mark.parametrize("has_a_copy", [True, False])
-async def test_a_damaged_key_does_not_pass_for_one_that_was_never_written(tmp_path, has_a_copy):
+@pytest.mark.parametrize(("place", "has_a_copy"), [(0, True), (1, True), (2, True), (0, False), (1, False)])
+async def test_a_damaged_key_does_not_pass_for_one_that_was_never_written(tmp_path, place, has_a_copy):
     await crash_after(tmp_path, b"early", b"precious")
     file = tmp_path / "running/store.db"
     content = file.read_bytes()
-    in_the_table = content.index(b"key1precious")
-    file.write_bytes(content[:in_the_table] + b"key3" + content[in_the_table + 4 :])
+    places = [each.start() for each in re.finditer(b"key1", content)]
+    assert len(places) == 3  # In the table, in its index, and beside the value's checksum.
+    file.write_bytes(content[: places[place]] + b"key3" + content[places[place] + 4 :])
     if not has_a_copy:
         (tmp_path / "running/store.db-copy").unlink()
     async with open_store(f"sqlite:{file}") as store:
