@@ -8,8 +8,10 @@ from tasuki.rollout.focus import Focus
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_domains import machines, nodes_of
+from tests.rollout.test_full_links import fabric
 from tests.rollout.test_overlap import SLOW
 from tests.rollout.test_partitions import cut_off, first_switch, heal, idle, is_live
+from tests.rollout.test_stops import start, stop, version_met
 
 
 def with_a_rack_on_a_silent_machine() -> Scenario:
@@ -153,3 +155,18 @@ def test_a_rebuild_follows_an_edit_that_is_on_its_way():
 def test_a_rebuild_does_not_wait_for_an_edit_that_is_late():
     cluster = with_an_edit_just_ahead_of_a_rebuild()
     assert wanted_moves(cluster.leader.situation(cluster.now_s + DEFAULT_POLICY.right_of_way_s))
+
+
+def test_idle_flows_without_a_path_get_a_returning_switch_before_a_new_deployment_does():
+    world = Scenario(fabric("wh9 hm9 me9 hu3 uv3 ve3", "hv", from_rack="w", other_rack="v", to_rack="e"))
+    build = world.build("a", "x", copies=1)
+    world.acknowledge("a", build, world.propose("a", build, frozenset("v")))
+    world.settle()
+    world.wiring.kill("m")
+    world.wait(5)
+    world.send_packets = lambda: None
+    stop(world)
+    world.submit("b", "x", racks=(1, -1), copies=1)
+    start(world)
+    world.wait(15)  # The links of each stored state have been checked.
+    assert version_met(world, "a") == 1

@@ -8,6 +8,6 @@
 
 **Fix.** An edit that is on its way flips before the rebuild, if it does so within 5 s (`rollout/draining/wanted_moves.py`). Harm that no routes could avoid no longer holds back an edit's early routes.
 
-**Test.** The last five of `tests/rollout/test_absent_machines.py`.
+**Test.** Five tests of edits in `tests/rollout/test_absent_machines.py`.
 
 **Cost.** If the edit is late, that tenant's backup returns up to 5 s later.

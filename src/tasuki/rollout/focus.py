@@ -64,6 +64,20 @@ def _woken(before: Situation, plans_before: Mapping[str, ReleasePlan], now: Situ
     return woken
 
 
+def _offered_a_path(before: Situation, now: Situation) -> Iterator[str]:
+    """Yield the deployments with stranded flows for which a node or a link that they miss has changed.
+
+    They hold no room on it. So they must be in the first step that could give that room to another.
+    """
+    changed = {
+        *differences(before.state.nodes, now.state.nodes),
+        *before.state.hold_downs.keys() - now.state.hold_downs.keys(),
+    }
+    for plan in unsettled(now.state) if changed else ():
+        if any(each.routing.stranded and not changed.isdisjoint(each.missing) for each in plan.generations):
+            yield plan.deployment.id
+
+
 def _may_await_the_settled(situation: Situation) -> bool:
     """Say whether anything may be waiting for a settled deployment to change its routes."""
     state, memory = situation.state, situation.memory
@@ -114,7 +128,9 @@ class Focus:
                 situation.memory.awaiting_rest or situation.memory.routes or situation.state.resting
             )
             watched = changing(situation).union(_troubled(situation))
-            return watched if await_each_other or situation.state.stop else watched & _woken(*last, situation)
+            if not (await_each_other or situation.state.stop):
+                watched &= _woken(*last, situation)
+            return watched.union(_offered_a_path(last[0], situation))
         self._ticked_s = now_s
         deployments = situation.state.deployments
         count = (
