@@ -64,6 +64,20 @@ def _woken(before: Situation, plans_before: Mapping[str, ReleasePlan], now: Situ
     return woken
 
 
+def _offered_a_path(before: Situation, now: Situation) -> Iterator[str]:
+    """Yield the deployments with stranded flows for which a node or a link that they miss has changed.
+
+    They hold no room on it. So they must be in the first step that could give that room to another.
+    """
+    changed = {
+        *differences(before.state.nodes, now.state.nodes),
+        *before.state.hold_downs.keys() - now.state.hold_downs.keys(),
+    }
+    for plan in unsettled(now.state) if changed else ():
+        if any(each.routing.stranded and not changed.isdisjoint(each.missing) for each in plan.generations):
+            yield plan.deployment.id
+
+
 def _may_await_the_settled(situation: Situation) -> bool:
     """Say whether anything may be waiting for a settled deployment to change its routes."""
     state, memory = situation.state, situation.memory
@@ -76,8 +90,7 @@ class Focus:
     """One leader's record of which deployments its next step must look at."""
 
     def __init__(self) -> None:
-        self._ticked_s = self._mishap_s = -math.inf
-        self._tick_took_s = 0.0
+        self._ticked_s = self._rested_s = self._mishap_s = -math.inf
         self._seen_mishaps: int | None = None
         self._waiting: list[str] = []
         self._last: tuple[Situation, Mapping[str, ReleasePlan]] | None = None
@@ -87,29 +100,37 @@ class Focus:
         self._seen_mishaps = None
 
     def next_tick_s(self, policy: Policy) -> float:
-        """Return when a step is due that looks beyond the woken deployments.
+        """Return when a step is due that looks beyond the woken deployments."""
+        return max(self._ticked_s + policy.tick_s, self._rested_s)
 
-        If such steps take longer than a tick, every step would be one, and an edit would wait for each.
-        """
-        rest_s = min(policy.steps_between_retries * self._tick_took_s, policy.slow_step_s)
-        return self._ticked_s + max(policy.tick_s, rest_s)
+    def note_finished_step(self, situation: Situation, took_s: float) -> None:
+        """Rest after a wide step. If those are slow, every step would be one, and edits wait for each."""
+        if situation.now_s == self._ticked_s:
+            policy = situation.policy
+            rest_s = min(policy.steps_between_retries * took_s, policy.slow_step_s)
+            self._rested_s = situation.now_s + took_s + rest_s
 
-    def note_finished_step(self, began_s: float, took_s: float) -> None:
-        if began_s == self._ticked_s:
-            self._tick_took_s = took_s
+    def _has_a_mishap_to_see(self, before: Situation, now: Situation) -> bool:
+        """During a rest only nodes that go or come count. Other mishaps wake their own deployments."""
+        if self._seen_mishaps is None or not before.now_s <= now.now_s < self._rested_s:
+            return now.observed.mishaps != self._seen_mishaps
+        old, new = before.observed, now.observed
+        return (old.down.keys(), old.dead) != (new.down.keys(), new.dead)
 
     def of_step(self, situation: Situation) -> frozenset[str] | None:
         """Return the deployments for a step that begins now, or None for all."""
         policy, now_s = situation.policy, situation.now_s
         last, self._last = self._last, (situation, plans_of(situation.state))
-        if last is None or situation.observed.mishaps != self._seen_mishaps:
+        if last is None or self._has_a_mishap_to_see(last[0], situation):
             self._seen_mishaps, self._mishap_s = situation.observed.mishaps, now_s
         elif self._ticked_s <= now_s < self.next_tick_s(policy):
             await_each_other = (
                 situation.memory.awaiting_rest or situation.memory.routes or situation.state.resting
             )
             watched = changing(situation).union(_troubled(situation))
-            return watched if await_each_other or situation.state.stop else watched & _woken(*last, situation)
+            if not (await_each_other or situation.state.stop):
+                watched &= _woken(*last, situation)
+            return watched.union(_offered_a_path(last[0], situation))
         self._ticked_s = now_s
         deployments = situation.state.deployments
         count = (
