@@ -82,6 +82,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Edits in place, and residents laid out again](decisions/edits-in-place.md)
+- [Fewer waves on a full fabric](decisions/fewer-waves.md)
 - [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md), *superseded*
 - [One set of rules for what planned work may take](decisions/one-set-of-rules-for-backups.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
@@ -332,6 +333,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 - [What the fixes after 0.7.0 cost at 3 million packets a second](runs/what-the-fixes-after-0.7.0-cost.md)
 - [Three million packets a second beside stalled cores](runs/beside-stalled-cores.md)
 - [Where the slowest edit waits](runs/where-the-slowest-edit-waits.md)
+- [Where an edit waits on a full fabric](runs/where-an-edit-waits-on-a-full-fabric.md)
 - [Where the time goes among 600 unequal tenants](runs/where-the-time-goes-among-600-unequal-tenants.md)
 - [`giant` on one machine](runs/giant-on-one-machine.md)
 - [A machine that is away for a while](runs/a-machine-that-is-away.md)

@@ -17,3 +17,4 @@ Each was seen once, or only on a large or starved cluster. The seeds of the firs
 | Of 8,600 fresh seeds at 1bb379ac and 7c2b42ea, these were stuck or late: `--registers` 41000819, 42002184, 42002374, 42003614 and 42004584, `--refits` 41002233, `--moves` 42000159, `--departures` 42000892. These counted a drop wrongly: `--stops` 41000034, `--registers` 42004429. | Only the first was looked into. Its packets all arrive, late. |
 | `python -m tests.simulator --interruptions --replay 961019`, with no failure: a drain leaves a register one copy and a cells-only standby. Its deployment's edit, which moves a port, and another's edit, which needs a switch reprogrammed, are both acknowledged and stay blocked. | It also fails at b093a66b. Why the first cannot flip was not traced. The replay takes 50 s, too long for a test. |
 | At 4041f3af, on a busy machine, 7 of 32 large batches passed their deadline, and a pause of 1.44 s lost packets that were sent over 1 s after it began. | Nothing. |
+| With unequal tenants on four overloaded cores, and edits that took 60 to 95 s, 4 of 12,950 packets were missing 5 s after the traffic ended, and no drop was reported. | Nothing. They may only have been late. |

@@ -7,9 +7,9 @@ The question was whether each test is as strict as the one that it replaced. Whe
 
 | test | what had changed | now |
 |---|---|---|
-| `rollout/test_crowding.py`, two drains | They had 1.1 s and 1 s to be `ready`, and got 5 s. | The old limits held by luck. On 12 seeds of each, a drain took 0.9 to 1.4 s before the changes, and 1.0 to 1.4 s after them. CROWDING |
+| `rollout/test_crowding.py`, two drains | They had 1.1 s and 1 s to be `ready`, and got 5 s. | The old limits held by luck. On 12 seeds of each, a drain took 0.9 to 1.4 s before the changes, and 1.0 to 1.4 s after them. **Restored** to the slowest of the earlier runs, 1.4 s. The switch must also be claimed at once, and granted within a tick of being free. |
 | `store/test_pulse.py`, a loop that spins | It got no pulse, and gets pulses for 15 s of processor time. | **It stays looser**, since [the rule has changed](../bugs/leader-stalls/a-busy-leader-was-deposed.md). The changelog and the known issues say so. Any test that a leader kept its term now misses a shorter stall. |
-| `store/test_lost_file.py` | A mark that is cut or deleted in a crash, a key that is damaged in the index, and the bound on the second log's size were gone. | The first two pass on the new code, in 16 cases. LOSTFILE |
+| `store/test_lost_file.py` | A mark that is cut or deleted in a crash, a key that is damaged in the index, and the bound on the second log's size were gone. | The first two pass on the new code, in 16 cases. **Restored**, all three. The bound is now the log's own limit. |
 | `cluster/test_planned_stop.py`, a stop with no leader | An expected failure passes, because the supervisor now starts a leader. A stop in which nobody can lead still loses packets, and had no test left. | PLANNED |
 | `rollout/test_pace.py` | Routes that were laid during an outage no longer count towards the bound. | PACE |
 | `simulator/test_full.py` | One storm had to use a full fabric in three ways. Up to four storms may now do so together. | Only that check of coverage is looser. The first seed is still run, and each storm is held to every promise. The old form passed too, at `f926b555`. |
@@ -19,6 +19,7 @@ The question was whether each test is as strict as the one that it replaced. Whe
 | test | why |
 |---|---|
 | `simulator/outages.py` | Stricter. A loss of power excuses an undone write only if that disk was not waited for. |
+| `simulator/test_outages.py`, a log that is wrongly trusted | Every disk counts as stalled there. That is the world of its old form, in which only the missing report can catch the planted fault. Its seeds and message are the same. |
 | `emulator/node/test_power_loss.py` | An expected failure passes, with the same assertion. It lifts the limit of 0.5 s on a sync, so it is a test of a disk that works. Two others are of a stalled one. |
 | `rollout/test_silent_machines.py`, the expected failure | Its old form passed by luck. The new one also requires that the count never falls. |
 | the same, packets with no path | It sends one packet with no path at each tick, and not four to any port. Its allowance is the packets on links, so less other traffic makes that smaller. The old form passes too. |
