@@ -10,8 +10,8 @@ The question was whether each test is as strict as the one that it replaced. Whe
 | `rollout/test_crowding.py`, two drains | They had 1.1 s and 1 s to be `ready`, and got 5 s. | The old limits held by luck. On 12 seeds of each, a drain took 0.9 to 1.4 s before the changes, and 1.0 to 1.4 s after them. **Restored** to the slowest of the earlier runs, 1.4 s. The switch must also be claimed at once, and granted within a tick of being free. |
 | `store/test_pulse.py`, a loop that spins | It got no pulse, and gets pulses for 15 s of processor time. | **It stays looser**, since [the rule has changed](../bugs/leader-stalls/a-busy-leader-was-deposed.md). The changelog and the known issues say so. Any test that a leader kept its term now misses a shorter stall. |
 | `store/test_lost_file.py` | A mark that is cut or deleted in a crash, a key that is damaged in the index, and the bound on the second log's size were gone. | The first two pass on the new code, in 16 cases. **Restored**, all three. The bound is now the log's own limit. |
-| `cluster/test_planned_stop.py`, a stop with no leader | An expected failure passes, because the supervisor now starts a leader. A stop in which nobody can lead still loses packets, and had no test left. | PLANNED |
-| `rollout/test_pace.py` | Routes that were laid during an outage no longer count towards the bound. | PACE |
+| `cluster/test_planned_stop.py`, a stop with no leader | An expected failure passes, because the supervisor now starts a leader. A stop in which nobody can lead still loses packets, and had no test left. | **Restored** as an expected failure, with `--no-restart`. |
+| `rollout/test_pace.py` | Routes that were laid during an outage no longer count towards the bound. | A new test bounds those too, by the number of turns. |
 | `simulator/test_full.py` | One storm had to use a full fabric in three ways. Up to four storms may now do so together. | Only that check of coverage is looser. The first seed is still run, and each storm is held to every promise. The old form passed too, at `f926b555`. |
 
 ## As strict, or stricter

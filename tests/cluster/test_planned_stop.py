@@ -28,6 +28,7 @@ from tasuki.software import THIS_SOFTWARE
 from tests.cluster.test_old_state import FRAME, mark_of
 from tests.cluster.test_up import descendants
 from tests.support.cluster import FABRIC, RACKS, Rig, body, running_rig
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import eventually
 
 TASUKI = [sys.executable, "-m", "tasuki"]
@@ -80,12 +81,15 @@ def test_a_stop_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_pa
         assert cells == {3: 7}
 
 
-def test_a_stop_with_no_leader_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_path):
+@pytest.mark.parametrize(
+    "restart", [True, pytest.param(False, marks=known_issue("Only a leader closes routes, and none starts."))]
+)
+def test_a_stop_with_no_leader_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_path, restart):
     def is_hit():
         rig.send(100, FRAME)
         return rig.client.deployment("app").stranded
 
-    with running_rig(tmp_path) as rig:
+    with running_rig(tmp_path, restart=restart) as rig:
         rig.deploy("app", 100, copies=1)
         rig.cluster.signal(signal.SIGSTOP, eventually(lambda: rig.client.registers("app")[0].owner))
         eventually(is_hit)
@@ -94,7 +98,7 @@ def test_a_stop_with_no_leader_delivers_the_packets_that_are_buffered_for_a_paus
         for name in rig.cluster.processes("orchestrator"):
             rig.cluster.stop(name)
     with running_rig(tmp_path) as rig:
-        assert held_by(rig, "app")[3] >= 200
+        expect_once_mended(held_by(rig, "app")[3] >= 200)
 
 
 def test_the_standby_has_the_saved_registers_too(tmp_path):
