@@ -15,10 +15,11 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-_CONTROL_AHEAD_BY = 15
+# The second is all that a systemd unit of 0.7.0 allows, and is still ahead of every node.
+_CONTROL_AHEAD_BY = (19, 15)
 _NODES_BEHIND_BY = 5
-# A busy node goes up to 10 ahead of an idle one: see emulator/engine/native/weight.c.
-_HOSTS_AHEAD_BY = 11
+# A busy node that is behind goes up to 14 ahead of an idle one: see emulator/engine/native/weight.c.
+_HOSTS_AHEAD_BY = 15
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 # One core in this many is kept from the nodes, up to the most that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
@@ -29,10 +30,10 @@ _kept_cores: set[int] = set()
 
 def go_before_nodes() -> int:
     """For a process of the control plane. Gives what a node that it starts must pass to `become_node`."""
-    try:
-        return os.nice(0) - os.nice(-_CONTROL_AHEAD_BY)
-    except PermissionError:
-        return _NODES_BEHIND_BY
+    for ahead_by in _CONTROL_AHEAD_BY:
+        with contextlib.suppress(PermissionError):
+            return os.nice(0) - os.nice(-ahead_by)
+    return _NODES_BEHIND_BY
 
 
 def become_node(behind_by: int) -> None:
@@ -50,6 +51,12 @@ def become_host() -> None:
     with contextlib.suppress(PermissionError):
         os.nice(-_HOSTS_AHEAD_BY)
     os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
+
+
+def share_the_main_threads_weight() -> None:
+    """For a node's thread that packets wait for. Each thread has its own niceness, and a node's varies."""
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, os.getpriority(os.PRIO_PROCESS, os.getpid()))
 
 
 def available_cores() -> int:
