@@ -121,7 +121,7 @@ def drain_a_host_of(world: Scenario, name: str) -> None:
     world.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
     assert world.situation.admin_state(switch) is AdminState.DRAINING
     world.until(
-        lambda: departures.may_go(world.situation, switch, departures.Departure.POWER_OFF), within_s=5
+        lambda: departures.may_go(world.situation, switch, departures.Departure.POWER_OFF), within_s=1.3
     )
     world.until(lambda: progress(world).state == "ready", within_s=world.tick_s / 2)
 
