@@ -14,14 +14,16 @@ ONE_AT_A_TIME = replace(DEFAULT_POLICY, pace_above_pps=5, paced_generations=1)
 """The simulator sends ten packets a second for each deployment."""
 
 
-def with_a_common_switch(policy, reprogram_ms: int = MODEL.reprogram_ms) -> tuple[Scenario, str]:
-    """All deployments send through the switch, and only the first has a copy there."""
-    model = replace(MODEL, route_entries=1000, reprogram_ms=reprogram_ms)
+def with_a_common_switch(
+    policy, reprogram_ms: int = MODEL.reprogram_ms, movers: int = 1
+) -> tuple[Scenario, str]:
+    """All deployments send through the switch, and only the first `movers` have a copy there."""
+    model = replace(MODEL, route_entries=1000, reprogram_ms=reprogram_ms, stages=movers * MODEL.stages)
     cluster = Scenario(small_clos(pods=5, racks=4, model=model), policy)
     common = min(cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches)
     for name in NAMES:
         build, others = cluster.build(name, "X"), frozenset(cluster.fabric.switches) - {common}
-        avoid = others - {max(others)} if name == NAMES[0] else frozenset([common])
+        avoid = others - {max(others)} if name in NAMES[:movers] else frozenset([common])
         cluster.acknowledge(name, build, cluster.propose(name, build, avoid=avoid))
         cluster.until(lambda name=name: cluster.deployment(name).live_version)
     cluster.settle()
@@ -74,6 +76,20 @@ def test_a_move_that_waits_for_an_outage_leaves_its_turn_to_detours():
     assert cluster.situation.reprogramming() and crosses(cluster, mover, common)
     cluster.until(lambda: not crosses(cluster, mover, common))
     cluster.expect_nothing_lost()
+
+
+def test_no_more_moves_wait_for_an_outage_than_there_are_turns():
+    cluster, common = with_a_common_switch(ONE_AT_A_TIME, reprogram_ms=3000, movers=2)
+    cluster.change(intent.request_maintenance, "m", (common,), "operator", allow_drops=False)
+    waiting = set()
+
+    def have_all_left() -> bool:
+        generations = cluster.leader.state.generations.values()
+        waiting.add(sum(each.stage is Stage.PENDING and bool(each.loading) for each in generations))
+        return not any(crosses(cluster, name, common) for name in NAMES)
+
+    assert most_at_once_until(cluster, have_all_left) == 1
+    assert max(waiting) == 1
 
 
 def test_an_edit_needs_no_turn():
