@@ -6,7 +6,7 @@ The programs are the outside checks' generator's. `tasuki workload full-unequal`
 ## Real nodes
 
 32 EPYC cores, etcd, 1,000 checked packets a second, and a seed that was never tuned on. 87 first versions came 60 at a time, and then 16 edits, 2.5 s apart on average. The two commits ran in turn.
-The new one also has the same day's work on routes, the compiler and the leader's step. **No packet was lost or wrong in any run.** With 16 edits a median is rough, and the slowest is no p99.
+The new one also has the changes that were merged beside these, to routes, the compiler and the leader's step. **No packet was lost or wrong in any run.** With 16 edits a median is rough, and the slowest is no p99.
 
 | | b093a66b | now | target |
 |---|---|---|---|
