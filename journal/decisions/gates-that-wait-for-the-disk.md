@@ -20,6 +20,12 @@ It holds on every cluster, not only on one machine: machines share power too, an
 **A stalled disk.** After 0.5 s a gate stops waiting, and none waits until the disk has finished a sync. So a loss now takes a stall and a loss of power together. The wait cannot be much longer,
 since a crash loses the packets at a gate, and a failure may cost only those of the last second. To wait for good would drop packets that have a path.
 
+## The argument for what is left
+
+While a disk takes nothing, a packet that shows a write either waits, and is dropped once buffers fill, or leaves with no durable copy. So "no drop with a path" and "no shown write is undone" cannot both hold.
+
+Checked by a model that did not write it: **it holds where the members share one disk.** It does not where the standby is on another machine, whose disk could serve while the owner's stalls. There the loss stays only because that was not built.
+
 ## What a sync costs
 
 Processor time of one write of 16 kB after a sleep, in µs, on ext4 and a virtual disk:
@@ -54,4 +60,7 @@ One stateful tenant alone pays in delay. `telemetry` at 100,000 packets a second
 
 - ext4 was shut down with no flush under traffic, three times. No shown write was undone. Before, 150 were.
 - `tests/emulator/datapath/test_syncs.py` runs random edits and cuts, in Python and natively, on disks that sync at random. Each delivered count must be on some disk.
-- 90 fresh seeds of the simulator's `--outages`, whose disks are slow.
+- So it was twelve more times, with one copy and with two, eight of them just after an edit. Each kept exactly the counts that had been shown.
+- The simulator's `--outages` now excuses a loss of power only beside a stalled disk. 36 fresh seeds with such losses pass. With the wait taken out, four of them fail.
+- Three freezes of the file system, of 5 s each, lost no packet. But the register's flows waited them out, as before: a frozen file system stops the node at its mapped ring, and not only its syncs.
+  A ring in `/dev/shm` would now lose no shown write in a restarted container, which had been the reason against it. It would pin 4 MB for each member, and was not built.
