@@ -1,7 +1,8 @@
 # `giant` on one machine
 
 `python -m benchmarks.control.memory giant --edits 6 --drain random`, at seed 80112, once, on 32 EPYC cores with 128 GB and nothing stolen. It has etcd, three orchestrators and 2,000 packets a second.
-The code had [the shared heap](../decisions/sharing-pages-again.md), without the last two rows of its gains. No packet was lost or wrong, of 84,332. 0.7.0 [ran out of memory](results-of-0.7.0.md#four-more-runs), and was not run again.
+The code had [the shared heap](../decisions/sharing-pages-again.md), without the last two rows of its gains. No packet was lost or wrong, of 84,332. 0.7.0 [ran out of memory](results-of-0.7.0.md#four-more-runs).
+[A second run](#a-second-run-beside-the-old-code) has later code, the old code beside it, and the leader's profile.
 
 ## Memory
 
@@ -49,3 +50,32 @@ With all 240 live and no traffic: switches 2.6 cores, racks 1.9, controllers 1.0
 
 The first two took an unused node of `small` from 373 to 277 µs a second, in one run of each side by side. That came after the run above.
 About 40% of the samples are the kernel's, for the wake-up itself. An echo in C would save about as much again, and was not built: it would have to show that Python still turns.
+
+## A second run, beside the old code
+
+The same command at seed 80113, once each. The new code also had later changes to the leader and to placement, and this seed needs fewer generations, so the two drains say nothing of any one change.
+
+| | b093a66b | new |
+|---|---|---|
+| up after | 71 s | 30 s |
+| then a switch; a rack; a controller, MB | 13.3; 13.5; 86.5 | 5.3; 10.4; 56.2 |
+| then the machine, GB | 109.1 | 61.1 |
+| 240 first versions | given up with 122.6 GB in use | 54 s, and 66.5 GB |
+| the peak, with the drain | | **73.9 GB** |
+| the drain of 333 | | **18.3 s**: 155 generations, 112 reprogrammings, and no packet lost or wrong of 70,669 |
+| at rest: switches; racks; controllers, cores | | 2.5; 1.7; 1.0 |
+
+The leader's main thread was busy for all of the drain, at about 120 ms a generation. Its 1,950 samples have no large part:
+
+| | share |
+|---|---|
+| reports: reading, decoding, observing, snapshots and tallies | 23% |
+| the planner's steps, without tallies | 15% |
+| the event loop, and libraries' own frames | 11% |
+| HTTP, most of it the benchmark's reads of switches and metrics just before and after the drain | 9% |
+| placing moves: the gate, twice | 8% |
+| configs | 6% |
+| jobs to workers | 4% |
+| saves; the collector | 3%; 2% |
+
+So reports are the largest part after all, though far from the whole gap. To reach 15 s the leader must do about a fifth less, and controllers that add up their nodes' counts are where we would begin.
