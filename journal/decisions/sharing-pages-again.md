@@ -43,7 +43,7 @@ Private memory of one switch, in single runs.
 | the heap begins before `runpy` is imported | 0.26 less | |
 | OpenSSL is used once in the parent | 0.17 less | |
 
-Controllers kept the whole fabric, twice, only to log its name. On `giant` they now take 57 MB at their start, where 0.5.0's took 80.
+Controllers kept the whole fabric, twice, only to log its name. On `giant` they now take 57 MB at their start, where they took 87.
 
 ## When to give pages back
 
