@@ -340,7 +340,7 @@ One that is *superseded*, wholly or in part, says at its top by what.
 
 ## Bugs
 
-The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.md) are each on one page too.
+The fixes of [0.4.0](bugs/fixes-of-0.4.0.md) and of [0.7.0](bugs/fixes-of-0.7.0.md) are each on one page too, as are [three tests that failed now and then](bugs/three-tests-failed-now-and-then.md).
 
 | area | about |
 |---|---|

@@ -1,7 +1,7 @@
 # A sixth review of changed tests, and of the arguments for open bugs
 
 A model wrote this review, and none of the changes. It read each change to an existing file in `tests/` and `benchmarks/` since `b093a66b`.
-The question was whether each test is as strict as the one that it replaced. Where that was in doubt, the old form was run on the new code.
+The question was whether each test is as strict as the one that it replaced. Where that was in doubt, the old form was run on the new code, as the rows say. The rest is by reading.
 
 ## Looser
 
@@ -34,6 +34,7 @@ The question was whether each test is as strict as the one that it replaced. Whe
 | `live/test_reshaped_registers.py`, `cluster/test_state_of_schema_4.py` | They have 0.7.0's assertions again, since the warning of a loss of power is gone. |
 | `rollout/test_freshness.py`, `test_slow_workers.py`, `control/test_memos.py`, `cluster/test_impostors.py`, `emulator/node/test_weight.py` | They follow changed signatures or files, and keep their cases. |
 | `web/test_truthful_page.py` | It drains a leaf's link, and not whichever came first. Its assertions are the same. |
+| `conftest.py` | It turns off gRPC's threads in forks, for the tests' own process and its children. In the product only a stock switch's agent uses that library. |
 | `benchmarks/creep`, `benchmarks/promises/machines.py` | No rule of a check has changed. The model's nodes no longer report what only 0.7.0's rides need. |
 
 ## The arguments

@@ -14,3 +14,5 @@
 
 **What the fix broke.** `test_a_detour_round_a_dead_switch_keeps_its_room_until_the_start` then overloaded a link. A deployment without a path waited for a switch that its routes did not cross, so that switch's return did not wake it, and a new deployment took the room.
 Only its buffered packets had kept it in every step. Now a change of any node or link that stranded routes miss wakes their deployment, with or without packets. The test of that is `test_idle_flows_without_a_path_get_a_returning_switch_before_a_new_deployment_does`. The runs on eleven machines were made before this.
+
+**Still open**, by reading. That room is not reserved across a stop, so the result rests on the stranded deployment being routed before the new one.
