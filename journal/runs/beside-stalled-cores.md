@@ -22,7 +22,7 @@ No packet was wrong or unexplained in any run.
 | 0.7.0 | 0.3 | 0 | 24.5 | 1.0; 2.7 s | 5.3 s | 39; 623 ms |
 | b093a66b | 0 | 0 | 23.8 | 0.9; 2.3 s | 5.9 s | 39; 441 ms |
 
-Loss follows the stolen cores, and not the commit. Three stalls alone cost nothing.
+Loss follows the stolen cores, and not the commit. At this seed three stalls alone cost nothing.
 
 | b093a66b, in the 10 s from the drain's start: cores computing / in the kernel / threads waiting | none stolen | 3.1 stolen |
 |---|---|---|
@@ -52,6 +52,63 @@ At like amounts of stolen time the gain is a quarter with none, and nothing with
 - The largest tenant still lost half of all that was lost, since urgency had a limit that made heavy and light switches equal.
 - The backlog formed in the first 10 s, when nodes' Python took 3.4 to 4 cores, against 1.7 to 3.1 in the runs above. In a profile of `medium`, a fifth of that thread's time went to sharing pages again, which all nodes do 5 s after a rollout.
   It now waits while traffic is heavy.
+
+## All the fixes against 0.7.0, at a fresh seed
+
+Seed 90412, whose largest tenant sends 210,000 packets a second. These commits have every other change since 0.7.0 too, so the rows say nothing of one change alone.
+
+**Three stalls**, with `--seconds 40 --edits 13`. The targets are no loss and a slowest edit of 3 s. **Both are missed.**
+
+| | stolen, core-s | lost, of 131 million | cores, with the stalls | edits: median; slowest | drain | delay: median; 99% |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 52 | 9.0% | 25.7 | 2.0; 6.9 s | 10.3 s | 110; 8,389 ms |
+| 172afb94 | 28 | 0.9% | 25.7 | 1.8; 3.8 s | 13.9 s | 131; 4,194 ms |
+| 0.7.0 | 3 | 0.2% | 25.7 | 1.6; 3.1 s | 9.0 s | 46; 3,527 ms |
+| 172afb94 | 38 | 2.0% | 25.9 | 1.7; 4.2 s | 15.9 s | 131; 4,194 ms |
+| 0.7.0 | 61 | 2.9% | 26.0 | 1.8; 4.1 s | 11.1 s | 66; 4,988 ms |
+| 172afb94 | 6 | 0.6% | 24.9 | 1.5; 2.9 s | 11.0 s | 93; 2,494 ms |
+
+The host stole more from 0.7.0, and the quietest run of each favours 0.7.0. So these runs do not show that less is lost. The first run of 0.7.0 also waited for its disk.
+
+**No stalls**, with `--seconds 60 --edits 20`. The targets are no loss, 2 s and a drain of 5 s. **Only the first is met.**
+
+| | stolen, core-s | lost, of 191 million | cores | edits: median; slowest | drain | delay: median; 99% |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 3 | 0.8% | 23.9 | 1.6; 3.4 s | 6.7 s | 46; 4,194 ms |
+| 99fb5f5e | 1 | 0 | 22.7 | 1.2; 4.2 s | 8.1 s | 66; 1,247 ms |
+| 0.7.0 | 2 | 0 | 23.5 | 1.3; 3.3 s | 7.4 s | 39; 741 ms |
+| 99fb5f5e | 2 | 0 | 23.5 | 1.5; 4.0 s | 9.7 s | 66; 2,097 ms |
+| 0.7.0 | 7 | 0.1% | 24.3 | 1.5; 4.6 s | 6.8 s | 39; 524 ms |
+| 99fb5f5e | 1 | 0 | 23.1 | 1.1; 3.0 s | 7.5 s | 66; 1,247 ms |
+
+Switches' datapaths fell from about 13.8 cores to 12.1, and nodes' Python rose by about 0.6. The drain is slower in both tables, and its cause was not traced.
+Between edits the median delay is 55 ms against 33, which fits [gates that wait for the disk](../decisions/gates-that-wait-for-the-disk.md). The batches of 80 ms add to that at the start and in the drain. The two were not separated.
+
+| the worst run with stalls, of 172afb94: 10 edits of tables, ms | read | split | place | reprogram | install | flip |
+|---|---|---|---|---|---|---|
+| half | 156 | 321 | 121 | 1,000 | 232 | 69 |
+| 90% | 289 | 898 | 162 | 1,000 | 833 | 160 |
+| last | 350 | 1,031 | 864 | 1,000 | 845 | 269 |
+
+| the same run: cores computing / in the kernel / threads waiting | the first 13 s | the 13 s from the drain's start |
+|---|---|---|
+| switches' datapaths | 10.9 / 1.6 / 36 | 9.7 / 1.4 / 97 |
+| racks' datapaths | 0.8 / 1.6 / 6 | 0.7 / 1.7 / 13 |
+| nodes' Python | 1.9 / 1.0 / 21 | 4.1 / 1.4 / 59 |
+| generator | 1.0 / 1.3 / 2 | 1.0 / 1.3 / 3 |
+
+Half of the drain's switches were out after 0.5 s, 90% after 13.9 s, and the last after 15.9 s.
+
+## What stands in the way
+
+- **The drain is where the fabric falls behind.** In all three runs with stalls, deliveries fell to 2.4 to 2.7 million a second as it began. Nodes' Python then takes 2 to 3 cores more, which the datapaths give up.
+- **Heavy registers still fall into Python.** In the worst run 9 million packets did so at gates, 5 million in holds and 5 million with no route. A receipt that is 0.25 s late sends its holder there, and no probe weighs a standby's way.
+  Segments that run from a hold count as Python's time, so part of that time is the packets' own.
+- **The largest tenant still loses most:** 75 to 100% of all that was lost. Its busiest switch takes 0.3 cores, and got 0.13 to 0.21 in the drain. Urgency narrows the spread, and does not end it.
+- **A packet costs too much for the margin.** The machine uses 23 cores against a limit of 13, and nodes may use only 29. The largest part of the datapaths' time, the kernel, is a quarter of it.
+- **The slowest edit** has a split of up to 1.4 s before its second of reprogramming, so 2 s needs a faster split.
+
+One tenant's chain across machines was not measured.
 
 ## What a packet costs
 

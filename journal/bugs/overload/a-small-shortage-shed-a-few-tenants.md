@@ -7,7 +7,7 @@
 **Cause.** A node's weight followed the time that it used, and a lane that its window slowed down used less. So the whole shortage stayed on the first lanes to fall behind.
 
 **Fix.** Probes tell the nodes on a lane's way how far it is behind, and they take more weight. Racks double their batches meanwhile. See [the decision](../../decisions/sharing-a-shortage.md).
-A machine that is short by more than a few percent, or for long, still sheds.
+**It is only partly mended.** With three stalled cores, a drain [still costs 0.6 to 2%](../../runs/beside-stalled-cores.md#what-stands-in-the-way).
 
 **Tests.** The tests of urgency in `tests/emulator/datapath/test_windows.py`, and `tests/emulator/node/test_weight.py` and `test_batching.py`.
 
